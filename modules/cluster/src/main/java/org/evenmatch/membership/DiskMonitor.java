@@ -49,7 +49,7 @@ public final class DiskMonitor {
     return fault;
   }
 
-  /** Throws NOT_NOW if the disk has a fault, or fails a write now. */
+  /** Throws NOT_NOW if the disk has a fault, or cannot show by a write now that it works. */
   public void require() {
     String known = fault;
     if (known != null) {
@@ -65,6 +65,11 @@ public final class DiskMonitor {
     return Failure.notNow("its disk fails: " + error);
   }
 
+  /** Whether an error's text says that no file could be opened. Java has no type for that. */
+  public static boolean lacksDescriptors(String error) {
+    return error.contains("Too many open files");
+  }
+
   void step() {
     Future<String> error = startProbe(this::timedProbe);
     int ticks = 0;
@@ -77,6 +82,9 @@ public final class DiskMonitor {
       }
     }
     String message = Threads.get(error);
+    if (lacksDescriptors(message)) {
+      return;
+    }
     failures = message.isEmpty() ? 0 : failures + 1;
     if (failures == FAILURES) {
       report("fails: " + message);
@@ -103,8 +111,7 @@ public final class DiskMonitor {
                 probe.write();
                 return "";
               } catch (IOException e) {
-                boolean noHandle = e.toString().endsWith("Too many open files");
-                return noHandle || DiskSpace.ranOut(e) ? "" : e.toString();
+                return DiskSpace.ranOut(e) ? "" : e.toString();
               }
             });
     Thread.ofVirtual().name("disk-probe").start(error);

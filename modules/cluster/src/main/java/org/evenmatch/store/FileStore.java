@@ -42,6 +42,7 @@ import org.evenmatch.metadata.reference.FindUnreferenced;
 import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
+import org.evenmatch.store.ReplicaDisk.Condition;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
@@ -102,12 +103,12 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
     this.disk = disk;
     nodes = new StoreNodes(cluster);
     lookup = new FileLookup(cluster.metadata());
-    reader = new ReplicaReader(nodes, rpc, disk, lookup, this::suspect);
+    reader = new ReplicaReader(nodes, rpc, disk, lookup, this::readOwn);
     shared = new RangeCache(reader, budget);
     writer = new ReplicaWriter(nodes, rpc, disk, threads, shortestHedge);
     inspector = new ReplicaInspector(nodes, rpc);
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
-    replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
+    replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector, maintenance::suspect);
     moments = new Moments(cluster, rpc, disk, leadership::get);
     rpc.serveUpload(StoreOperations.PUT, this::put);
     rpc.serveUpload(StoreOperations.PUT_ALL, this::putAll);
@@ -164,6 +165,12 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   @Override
   public List<FileRef> afterHealing(Supplier<List<FileRef>> search) {
     return awaited.await(search, nodes::looksDurable);
+  }
+
+  @Override
+  public List<FileRef> unverified(List<FileRef> files) {
+    List<FileRef> doubtful = inspector.unverifiedByOne(files);
+    return doubtful.isEmpty() ? doubtful : check(doubtful).unverified(doubtful);
   }
 
   @Override
@@ -356,33 +363,44 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
             throw new UncheckedIOException(e);
           }
         };
-    if (disk.read(range.name(), range.offset(), range.length(), sink) < range.length()) {
-      suspect(range.name());
-    }
+    readOwn(range.name(), range.offset(), range.length(), sink);
   }
 
-  /** A copy counts as bad only on a disk that works. An unmounted one has lost nothing. */
-  private void suspect(String name) {
+  /** Ends early only for a bad copy on a disk that works. An unmounted one has lost nothing. */
+  private void readOwn(String name, int offset, int length, ReplicaDisk.Sink sink) {
+    try {
+      if (disk.read(name, offset, length, sink)) {
+        return;
+      }
+    } catch (Failure unknown) {
+      StoreNodes.checkInterrupt();
+      maintenance.suspect(name);
+      throw unknown;
+    }
     cluster.requireDisk();
     maintenance.suspect(name);
   }
 
+  /** A holder that cannot tell about one of its copies gives no answer. */
   private StoreOperations.Findings inspect(StoreOperations.Inspect request) {
     checkAddressee(request.node());
-    StoreOperations.Findings findings =
-        new StoreOperations.Findings(new ArrayList<>(), new ArrayList<>());
-    for (String name : request.names()) {
-      if (request.thorough() ? !disk.isIntact(name) : disk.size(name) < 0) {
-        (disk.lacks(name) ? findings.missing() : findings.damaged()).add(name);
-        maintenance.suspect(name);
-      }
-    }
-    if (findings.missing().isEmpty() && findings.damaged().isEmpty()) {
+    Map<Condition, List<String>> found =
+        request.names().stream()
+            .collect(Collectors.groupingBy(request.thorough() ? disk::check : disk::glance));
+    found.remove(Condition.INTACT);
+    found.values().forEach(names -> names.forEach(maintenance::suspect));
+    if (found.isEmpty()) {
       cluster.requireFolder();
     } else {
       cluster.requireDisk();
     }
-    return findings;
+    List<String> unknown = found.get(Condition.UNKNOWN);
+    if (unknown != null) {
+      throw Failure.notNow("it cannot read its copy of file " + unknown.getFirst());
+    }
+    return new StoreOperations.Findings(
+        found.getOrDefault(Condition.MISSING, List.of()),
+        found.getOrDefault(Condition.DAMAGED, List.of()));
   }
 
   /** A wiped node takes over an address, and must not answer for the copies of its former self. */

@@ -12,12 +12,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.DiskSpace;
@@ -39,6 +44,9 @@ final class ReplicaDisk {
   /** Small enough to stay in the processor's cache between the checksum and the copy. */
   private static final int CHUNK_BYTES = 8 * FileFormat.BLOCK_BYTES;
 
+  /** So many other copies are tried, to see whether the disk reads at all. */
+  private static final int WITNESSES = 3;
+
   /** Takes verified bytes. */
   interface Sink {
     void accept(byte[] bytes, int offset, int length);
@@ -49,9 +57,20 @@ final class ReplicaDisk {
     void force(FileChannel channel, Path path) throws IOException;
   }
 
+  /** What a look at a copy has shown. */
+  enum Condition {
+    INTACT,
+    MISSING,
+    /** Its bytes are wrong, or its {@link ReadErrors} are lasting. */
+    DAMAGED,
+    /** It could not be read now, which says nothing about it. */
+    UNKNOWN
+  }
+
   private final Path copies;
   private final Path incoming;
   private final Sync sync;
+  private final ReadErrors errors;
   private final StoredBytes.Opener uncached = StoredBytes.uncached(1 << 20);
   private final StoredBytes.Opener probing = StoredBytes.uncached(FileFormat.HEADER_BYTES);
   private volatile DiskTimes times = DiskTimes.NONE;
@@ -66,6 +85,11 @@ final class ReplicaDisk {
   }
 
   ReplicaDisk(Path folder, Sync sync) {
+    this(folder, sync, System::nanoTime);
+  }
+
+  ReplicaDisk(Path folder, Sync sync, LongSupplier nanoClock) {
+    this.errors = new ReadErrors(nanoClock);
     this.copies = folder.toAbsolutePath().resolve("files");
     this.incoming = folder.toAbsolutePath().resolve("incoming");
     this.sync =
@@ -159,20 +183,27 @@ final class ReplicaDisk {
   }
 
   /**
-   * Passes on a range of a copy as far as it is intact.
+   * Passes on a range of a copy as far as it is intact. Throws NOT_NOW if that is unknown.
    *
-   * @return the number of bytes passed on, or -1 if there is no copy or its header is damaged
+   * @return whether all of it was
    */
-  int read(String name, int offset, int length, Sink sink) {
-    return read(StoredBytes::cached, name, offset, length, sink);
+  boolean read(String name, int offset, int length, Sink sink) {
+    try {
+      return read(StoredBytes::cached, name, offset, length, sink);
+    } catch (IOException e) {
+      if (conditionAfter(name, e) == Condition.UNKNOWN) {
+        throw new Failure(Failure.Kind.NOT_NOW, "cannot read its copy: " + e, e);
+      }
+      return false;
+    }
   }
 
-  private int read(StoredBytes.Opener opener, String name, int offset, int length, Sink sink) {
-    int done = -1;
+  private boolean read(StoredBytes.Opener opener, String name, int offset, int length, Sink sink)
+      throws IOException {
     try (StoredBytes file = opener.open(path(name))) {
       int size = FileFormat.sizeIn(file.readAt(0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
       if (size < 0 || offset < 0 || length < 0 || length > size - offset) {
-        return -1;
+        return false;
       }
       FileFormat format = new FileFormat(name, size);
       int first = offset / FileFormat.BLOCK_BYTES;
@@ -182,7 +213,8 @@ final class ReplicaDisk {
       int end = Math.min(size, (first + blocks) * FileFormat.BLOCK_BYTES);
       int at = first * FileFormat.BLOCK_BYTES;
       byte[] chunk = new byte[Math.min(end - at, CHUNK_BYTES)];
-      for (done = 0; done < length; at += chunk.length) {
+      int done = 0;
+      for (; done < length; at += chunk.length) {
         int wanted = Math.min(chunk.length, end - at);
         long begun = System.nanoTime();
         ByteBuffer got = file.readAt(format.contentPosition(at), ByteBuffer.wrap(chunk, 0, wanted));
@@ -198,32 +230,81 @@ final class ReplicaDisk {
           break;
         }
       }
-    } catch (NoSuchFileException e) {
-      return -1;
-    } catch (ClosedByInterruptException e) {
-      throw Failure.interrupted(new InterruptedException());
-    } catch (IOException e) {
-      LOG.warn("Cannot read file {}: {}", name, e.toString());
+      return done == length;
     }
-    return done;
   }
 
-  /** The size of a copy's content, or -1 if the copy is missing or plainly damaged. */
-  int size(String name) {
+  /** The size of a copy's content, or -1 if its header or length is wrong. */
+  private int size(String name) throws IOException {
     try (StoredBytes file = StoredBytes.cached(path(name))) {
       int size = FileFormat.sizeIn(file.readAt(0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
       return size >= 0 && file.size() == new FileFormat(name, size).storedBytes() ? size : -1;
-    } catch (ClosedByInterruptException e) {
-      throw Failure.interrupted(new InterruptedException());
-    } catch (IOException e) {
-      return -1;
     }
   }
 
-  /** Whether there is a copy and every byte of it is right on the disk. */
+  /** The room that a copy takes, or 0 if that is unknown. */
+  long storedBytes(String name) {
+    return path(name).toFile().length();
+  }
+
+  /** Judges by the header and the length alone. */
+  Condition glance(String name) {
+    try {
+      return size(name) < 0 ? Condition.DAMAGED : Condition.INTACT;
+    } catch (IOException e) {
+      return conditionAfter(name, e);
+    }
+  }
+
+  /** Verifies every byte of a copy on the disk itself. */
+  Condition check(String name) {
+    try {
+      int size = size(name);
+      boolean intact = size >= 0 && read(uncached, name, 0, size, (_, _, _) -> {});
+      errors.forget(name);
+      return intact ? Condition.INTACT : Condition.DAMAGED;
+    } catch (IOException e) {
+      return conditionAfter(name, e);
+    }
+  }
+
+  /** False proves nothing; see {@link #check}. */
   boolean isIntact(String name) {
-    int size = size(name);
-    return size >= 0 && read(uncached, name, 0, size, (_, _, _) -> {}) == size;
+    return check(name) == Condition.INTACT;
+  }
+
+  private Condition conditionAfter(String name, IOException error) {
+    if (error instanceof ClosedByInterruptException) {
+      throw Failure.interrupted(new InterruptedException());
+    }
+    // A plain file in the place of the folder holds no copies either.
+    if (error instanceof NoSuchFileException || Files.isRegularFile(copies)) {
+      errors.forget(name);
+      return Condition.MISSING;
+    }
+    LOG.debug("Cannot read file {}: {}", name, error.toString());
+    return errors.areLasting(name) ? Condition.DAMAGED : Condition.UNKNOWN;
+  }
+
+  /** Notes that copies could not be read just now, although the disk takes writes. */
+  void noteUnread(Set<String> unread) {
+    List<String> others = new ArrayList<>(DiskAudit.except(names(), unread));
+    Collections.shuffle(others, ThreadLocalRandom.current());
+    boolean readsOthers = others.stream().limit(WITNESSES).anyMatch(this::readsHeader);
+    unread.forEach(name -> errors.failed(name, readsOthers));
+  }
+
+  /** Takes back the errors so far, as they need not have been these copies' fault. */
+  void excuse(Set<String> unread) {
+    unread.forEach(errors::forget);
+  }
+
+  private boolean readsHeader(String name) {
+    try {
+      return read(probing, name, 0, 0, (_, _, _) -> {});
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Moves a stream's rest to a nameless file. A full disk gives the stream itself back. */
@@ -249,13 +330,9 @@ final class ReplicaDisk {
     return writes.get();
   }
 
+  /** False proves nothing, as the call may have failed. */
   boolean has(String name) {
     return Files.exists(path(name));
-  }
-
-  /** Whether there is surely no copy. This and {@link #has} are false for a corrupt inode. */
-  boolean lacks(String name) {
-    return Files.notExists(path(name));
   }
 
   /**
@@ -275,6 +352,7 @@ final class ReplicaDisk {
 
   void delete(String name) {
     delete(path(name));
+    errors.forget(name);
   }
 
   /**

@@ -11,6 +11,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.store.ReplicaDisk.Condition;
 import org.jspecify.annotations.Nullable;
 
 /** Copies files from their holders to this node's disk. The caller syncs the names afterwards. */
@@ -95,10 +96,15 @@ final class ReplicaFetcher {
       return Optional.empty();
     }
     try {
-      if (!disk.isIntact(file.name())) {
+      Condition found = disk.check(file.name());
+      if (found != Condition.INTACT) {
         byte[] content = reader.read(file);
         byte[] checksums = new FileFormat(file.name(), file.size()).checksums(content);
         disk.place(file.name(), file.size(), checksums, new ByteArrayInputStream(content));
+        // What spoiled the old copy may spoil the new one.
+        if (found != Condition.MISSING && !disk.isIntact(file.name())) {
+          throw Failure.notNow("it cannot read its new copy of file " + file.name());
+        }
       }
       return Optional.of(file.name());
     } catch (Failure e) {

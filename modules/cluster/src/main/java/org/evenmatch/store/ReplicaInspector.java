@@ -64,6 +64,17 @@ final class ReplicaInspector {
     return new ReplicaReport(List.copyOf(good.values()), nodes.copies(), faults);
   }
 
+  /** Has one holder of each file verify its copy, and returns the files for which that fails. */
+  List<FileRef> unverifiedByOne(List<FileRef> files) {
+    return inspect(files.stream().map(this::withOneHolder).toList(), true).unverified(files);
+  }
+
+  private FileRef withOneHolder(FileRef file) {
+    List<String> fit = file.holders().stream().filter(nodes::isTrusted).toList();
+    return file.heldBy(
+        fit.isEmpty() ? fit : List.of(fit.get(Math.floorMod(file.name().hashCode(), fit.size()))));
+  }
+
   /** The holders that say at once that they have all the files that they are asked for. */
   List<String> vouching(StoreOperations.RollCall call) {
     return Parallel.map(call.questions(), CALLS_AT_ONCE, this::vouch).stream()

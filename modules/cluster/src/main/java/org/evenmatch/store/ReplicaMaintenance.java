@@ -13,6 +13,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.store.ReplicaDisk.Condition;
 
 /** A node's background work on its copies: audits, scrubbing and repairs. */
 final class ReplicaMaintenance {
@@ -28,6 +29,7 @@ final class ReplicaMaintenance {
   private static final int ROUNDS_SKIPPED = 2;
 
   private static final Duration MAX_AUDIT_GAP = Duration.ofSeconds(30);
+  private static final Duration RETRY_GAP = Duration.ofSeconds(1);
   private static final Duration SCRUB_GAP = Duration.ofSeconds(10);
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
   private static final int SCRUB_MIN_BYTES = 16 << 10;
@@ -42,13 +44,18 @@ final class ReplicaMaintenance {
 
   /** Starts the work. It ends when the threads are interrupted. */
   void start(ExecutorService threads, Cluster cluster, ReplicaDisk disk, ReplicaManager replicas) {
-    threads.execute(
-        () -> Retry.repeat("repair", Duration.ZERO, () -> replicas.repair(awaitSuspects())));
+    threads.execute(() -> Retry.repeat("repair", Duration.ZERO, () -> repair(replicas)));
     threads.execute(() -> Retry.repeat("scrub", Duration.ZERO, () -> scrub(disk)));
     threads.execute(
         () ->
             Retry.repeat(
                 "audit", Duration.ZERO, () -> audit(replicas, disk, cluster.storage().size())));
+  }
+
+  private void repair(ReplicaManager replicas) {
+    if (!replicas.repair(awaitSuspects())) {
+      Threads.sleep(RETRY_GAP);
+    }
   }
 
   private synchronized List<String> awaitSuspects() {
@@ -85,10 +92,11 @@ final class ReplicaMaintenance {
     List<String> names = new ArrayList<>(disk.names());
     Collections.shuffle(names, ThreadLocalRandom.current());
     for (String name : names) {
-      if (!disk.isIntact(name) && !disk.lacks(name)) {
+      Condition found = disk.check(name);
+      if (found == Condition.DAMAGED || found == Condition.UNKNOWN) {
         suspect(name);
       }
-      long bytes = Math.max(SCRUB_MIN_BYTES, disk.size(name));
+      long bytes = Math.max(SCRUB_MIN_BYTES, disk.storedBytes(name));
       Threads.sleep(Duration.ofNanos(TimeUnit.SECONDS.toNanos(bytes) / SCRUB_BYTES_PER_SECOND));
     }
     Threads.sleep(SCRUB_GAP);

@@ -2,8 +2,10 @@ package org.evenmatch.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
@@ -14,6 +16,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.file.CompareCopies;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.store.ReplicaDisk.Condition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,13 +39,16 @@ final class ReplicaManager {
   private final FileSource reader;
   private final ReplicaInspector inspector;
   private final ReplicaReporter reporter;
+  private final Consumer<String> checkLater;
 
   ReplicaManager(
       Cluster cluster,
       ReplicaDisk disk,
       FileLookup lookup,
       FileSource reader,
-      ReplicaInspector inspector) {
+      ReplicaInspector inspector,
+      Consumer<String> checkLater) {
+    this.checkLater = checkLater;
     this.cluster = cluster;
     this.self = cluster.self().member().id();
     this.disk = disk;
@@ -71,21 +77,52 @@ final class ReplicaManager {
             .toList());
   }
 
-  /** Replaces the copies that are indeed bad with good ones, or else stops claiming them. */
-  void repair(List<String> suspects) {
+  /**
+   * Replaces the copies that are indeed bad with good ones, or else stops claiming them. One that
+   * cannot be read is replaced too, which harms nothing, but is claimed until it proves to be bad.
+   *
+   * @return false if it is still unknown what became of some, which are then checked again later
+   */
+  boolean repair(List<String> suspects) {
     long deadline = System.nanoTime() + REPAIR_TIME.toNanos();
+    Map<String, FileRef> held =
+        lookup.find(suspects).known().stream()
+            .filter(file -> file.holders().contains(self))
+            .collect(Collectors.toMap(FileRef::name, file -> file));
     List<String> lost = new ArrayList<>();
-    for (FileRef file : lookup.find(suspects).known()) {
-      if (file.holders().contains(self) && !disk.isIntact(file.name())) {
-        if (deadline - System.nanoTime() < 0 || !tryRepair(file)) {
-          lost.add(file.name());
-        }
+    Set<String> unread = new LinkedHashSet<>();
+    for (String name : suspects) {
+      FileRef file = held.get(name);
+      Condition found = disk.check(name);
+      if (found == Condition.INTACT
+          || (file != null && deadline - System.nanoTime() >= 0 && tryRepair(file))) {
+        continue;
       }
+      if (found == Condition.UNKNOWN) {
+        unread.add(name);
+      } else if (file != null) {
+        lost.add(name);
+      }
+    }
+    if (!unread.isEmpty()) {
+      keepTrying(unread);
     }
     if (!lost.isEmpty()) {
       cluster.requireDisk();
       LOG.warn("{} copies are missing or damaged, such as {}", lost.size(), lost.getFirst());
       reporter.lose(lost);
+    }
+    return unread.isEmpty();
+  }
+
+  private void keepTrying(Set<String> unread) {
+    unread.forEach(checkLater);
+    try {
+      cluster.requireDisk();
+      LOG.warn("{} copies cannot be read now, such as {}", unread.size(), unread.iterator().next());
+      disk.noteUnread(unread);
+    } catch (Failure _) {
+      disk.excuse(unread);
     }
   }
 
@@ -115,19 +152,20 @@ final class ReplicaManager {
     // Otherwise these could be the files of a restored folder that has taken its path.
     cluster.requireFolder();
     unlisted.unneeded().forEach(collector);
-    repair(audit.missing());
+    boolean compared = repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.
-    if (!listing.boot().equals(boot)) {
+    if (compared && !listing.boot().equals(boot)) {
       reporter.vouch(boot);
     }
     // Claimed first and trimmed later, so that one rule decides which copies can go.
-    Map<Boolean, List<FileRef>> byIntact =
+    Map<Condition, List<FileRef>> found =
         unlisted.known().stream()
             .filter(file -> !file.holders().contains(self))
-            .collect(Collectors.partitioningBy(file -> disk.isIntact(file.name())));
-    gain(StoreOperations.names(byIntact.getOrDefault(true, List.of())));
+            .collect(Collectors.groupingBy(file -> disk.check(file.name())));
+    gain(StoreOperations.names(found.getOrDefault(Condition.INTACT, List.of())));
+    StoreOperations.names(found.getOrDefault(Condition.UNKNOWN, List.of())).forEach(checkLater);
     trim(
-        byIntact.getOrDefault(false, List.of()).stream()
+        found.getOrDefault(Condition.DAMAGED, List.of()).stream()
             .filter(file -> file.holders().size() > cluster.tolerate())
             .toList());
   }
@@ -143,7 +181,7 @@ final class ReplicaManager {
     try {
       new ReplicaFetcher(disk, reader, false, REPAIR_TIME).fetch(List.of(file));
       disk.syncNames();
-      LOG.warn("Repaired the missing or damaged copy of file {}", file.name());
+      LOG.warn("Repaired the missing, damaged or unreadable copy of file {}", file.name());
       return true;
     } catch (Failure e) {
       StoreNodes.checkInterrupt();

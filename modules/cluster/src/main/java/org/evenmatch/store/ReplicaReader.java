@@ -19,7 +19,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
@@ -43,30 +42,30 @@ final class ReplicaReader implements FileSource {
   /** A hedge needs a buffer of its own, which no budget counts. */
   private static final int MOST_HEDGED_BYTES = 256 << 10;
 
+  /** Reads this node's copy like {@link ReplicaDisk#read}, and has a bad one seen to. */
+  interface OwnCopies {
+    void read(String name, int offset, int length, ReplicaDisk.Sink sink);
+  }
+
   private record Attempt(String node, Read read) {}
 
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final FileLookup lookup;
-  private final Consumer<String> onBadLocalCopy;
+  private final OwnCopies own;
   private final HedgeDelay hedges = new HedgeDelay(SHORTEST_HEDGE);
 
   /** The holders of files that have moved since their hints were written down, by name. */
   private final Cache<String, List<String>> moved =
       Caffeine.newBuilder().maximumSize(MOVED_FILES).executor(Runnable::run).build();
 
-  ReplicaReader(
-      StoreNodes nodes,
-      Rpc rpc,
-      ReplicaDisk disk,
-      FileLookup lookup,
-      Consumer<String> onBadLocalCopy) {
+  ReplicaReader(StoreNodes nodes, Rpc rpc, ReplicaDisk disk, FileLookup lookup, OwnCopies own) {
     this.nodes = nodes;
     this.rpc = rpc;
     this.disk = disk;
     this.lookup = lookup;
-    this.onBadLocalCopy = onBadLocalCopy;
+    this.own = own;
   }
 
   @Override
@@ -264,7 +263,7 @@ final class ReplicaReader implements FileSource {
     }
 
     private void fromDisk() {
-      disk.read(
+      own.read(
           file.name(),
           offset + done,
           bytes.length - done,
@@ -272,9 +271,6 @@ final class ReplicaReader implements FileSource {
             System.arraycopy(chunk, from, bytes, done, count);
             done += count;
           });
-      if (done < bytes.length) {
-        onBadLocalCopy.accept(file.name());
-      }
     }
 
     private void fromPeer(String node, Duration idle) throws IOException {

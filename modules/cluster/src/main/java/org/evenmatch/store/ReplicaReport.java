@@ -31,6 +31,16 @@ public record ReplicaReport(List<FileRef> files, int required, List<Fault> fault
     return files.stream().anyMatch(file -> file.holders().isEmpty());
   }
 
+  /** Those of the files that were asked about which have none. */
+  List<FileRef> unverified(List<FileRef> asked) {
+    Set<String> good =
+        files.stream()
+            .filter(file -> !file.holders().isEmpty())
+            .map(FileRef::name)
+            .collect(Collectors.toSet());
+    return asked.stream().filter(file -> !good.contains(file.name())).toList();
+  }
+
   /** Whether a file is proven lost: it has no good copy, and none that is only out of reach. */
   public boolean anyDestroyed() {
     return !destroyed().isEmpty();

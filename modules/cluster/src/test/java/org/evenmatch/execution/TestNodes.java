@@ -52,6 +52,9 @@ public final class TestNodes implements AutoCloseable {
 
   public volatile Runnable beforeRead = () -> {};
 
+  /** Whether the holders of inherited files answer a commit, which then restores none. */
+  public volatile boolean holdersAnswer;
+
   /** The files whose copies a commit has made sure of. */
   public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
 
@@ -171,10 +174,13 @@ public final class TestNodes implements AutoCloseable {
       };
     }
 
-    /** It cannot tell, so all are. */
+    /** It cannot tell, so all are, unless the test says otherwise. */
     @Override
     public List<FileRef> endangered(
         Collection<String> kept, List<String> pins, List<String> round) {
+      if (holdersAnswer) {
+        return List.of();
+      }
       return cluster.read(
           state ->
               Stream.concat(

@@ -1,6 +1,7 @@
 package org.evenmatch.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,18 @@ class DiskMonitorTest {
   void aFullDiskWorks(String message) {
     probe(message, 10);
     assertThat(monitor.fault()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Too many open files", "Too many open files in system"})
+  void aProbeThatGetsNoDescriptorShowsNothing(String message) {
+    probe(message, 10);
+    assertThat(monitor.fault()).isNull();
+    assertThatThrownBy(monitor::require).hasMessageContaining(message);
+
+    probe("Input/output error", DiskMonitor.FAILURES);
+    probe(message, 1);
+    assertThat(monitor.fault()).contains("Input/output error");
   }
 
   @Test

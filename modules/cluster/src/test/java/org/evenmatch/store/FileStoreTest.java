@@ -229,6 +229,22 @@ class FileStoreTest {
   }
 
   @Test
+  void oneHolderVerifiesAFileAndTheOthersOnlyIfItCannot() throws IOException {
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    FileStore store = fixture.store(fixture.outsider(file));
+    fixture.calls.clear();
+    store.requireReadable(List.of(file), store);
+    assertThat(fixture.calls).singleElement().asString().endsWith("store.inspect");
+
+    for (String node : file.holders()) {
+      assertThat(store.unverified(List.of(file))).isEmpty();
+      fixture.flip(node, file, 90_000);
+    }
+    assertThatThrownBy(() -> store.requireReadable(List.of(file), store))
+        .hasMessageContaining("every copy of file " + file.name());
+  }
+
+  @Test
   void restoringReplacesHoldersWhoseLossNobodyHasNoticed() throws IOException {
     FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
     String dead = file.holders().get(1);

@@ -39,7 +39,7 @@ class ReplicaDiskTest {
         int offset = random.nextInt(size + 1);
         int end = i % 3 == 0 ? size : random.nextInt(offset, size + 1);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        assertThat(disk.read("o.a", offset, end - offset, out::write)).isEqualTo(end - offset);
+        assertThat(disk.read("o.a", offset, end - offset, out::write)).isTrue();
         assertThat(out.toByteArray()).isEqualTo(Arrays.copyOfRange(content, offset, end));
       }
     }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -63,6 +64,9 @@ final class StoreFixture implements AutoCloseable {
   /** The zones that nodes get when they next start, by name. */
   final Map<String, String> zones = new HashMap<>();
 
+  /** The nanoseconds by which disks without background work judge their read errors. */
+  final AtomicLong clock = new AtomicLong();
+
   private final Path root;
   private final boolean background;
   private final Duration shortestHedge;
@@ -101,7 +105,7 @@ final class StoreFixture implements AutoCloseable {
         background
             ? new FileStore(root.resolve(id), view, rpc)
             : new FileStore(
-                new ReplicaDisk(root.resolve(id), (file, path) -> sync(id, file, path)),
+                new ReplicaDisk(root.resolve(id), (file, path) -> sync(id, file, path), clock::get),
                 view,
                 rpc,
                 shortestHedge);

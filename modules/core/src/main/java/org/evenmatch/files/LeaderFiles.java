@@ -37,6 +37,27 @@ public interface LeaderFiles extends RunFiles {
     return search.get();
   }
 
+  /** Those of the files of which no holder has verified every byte just now. */
+  default List<FileRef> unverified(List<FileRef> files) {
+    return files;
+  }
+
+  /**
+   * Makes sure that all of these files can be read. One that no holder verifies is read through
+   * {@code reader}, which tells damage from a passing fault.
+   */
+  default void requireReadable(List<FileRef> files, FileSource reader) {
+    int piece = 1 << 20;
+    List<FileRef> doubtful = unverified(files);
+    while (!doubtful.isEmpty()) {
+      FileRef file = doubtful.getFirst();
+      for (int at = 0; at < file.size(); at += piece) {
+        reader.read(file, at, Math.min(piece, file.size() - at));
+      }
+      doubtful = unverified(doubtful.subList(1, doubtful.size()));
+    }
+  }
+
   /** Starts to find out which nodes answer, as a run begins. */
   default void callRoll(String run) {}
 }

@@ -59,9 +59,9 @@ class ChainChecksTest {
 
   @Test
   @KnownIssue(
-      value = "a later job does not read the pairs that it inherits",
+      value = "a round of a standing order does not read the pairs that it inherits",
       failsAt = "the inherited files")
-  void aJobInheritsNoFileWhoseDamageNobodyHasNoticed() {
+  void aRoundInheritsNoFileWhoseDamageNobodyHasNoticed() {
     loseThePairs();
     round(load(0, 1, _ -> null));
     assertThat(files.names())

@@ -1,5 +1,6 @@
 package org.evenmatch.runtime;
 
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.Failure;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
@@ -91,7 +93,10 @@ public final class LocalFiles implements FileSource {
       in.seek(start);
       in.readFully(blocks);
     } catch (IOException e) {
-      throw new DamagedFile(file.name(), "cannot read the temporary file " + path + ": " + e);
+      String message = "cannot read the temporary file " + path + ": " + e;
+      throw e instanceof EOFException || Files.notExists(path)
+          ? new DamagedFile(file.name(), message)
+          : new Failure(Failure.Kind.NOT_NOW, message, e);
     }
     int[] expected = Objects.requireNonNull(checksums.get(file.name()));
     int[] found = checksums(blocks, blocks.length);

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.analysis.JobTables;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
@@ -256,6 +257,20 @@ class CatalogueChangesIT {
     ok("publish", run(1));
 
     assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+  }
+
+  @Test
+  void noPublicationBuildsOnLostLastingIds() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    List<FileRef> ids = FileRefs.in(PublishedEntities.open(DISK, latestEdition()).tables());
+    String job = run(1);
+    damage(ids.stream().map(file -> store().resolve(file.name())).toList());
+
+    TestCluster.Result refused = cluster.run("publish", job);
+
+    assertThat(refused.exit()).isEqualTo(Failure.Kind.DAMAGED.exitCode());
+    assertThat(refused.err()).contains("lost or damaged");
   }
 
   @Test

@@ -65,6 +65,12 @@ class NextNightIT {
       JsonNode again = run();
       assertThat(again.get("full_because").asString()).contains("lost or damaged");
       assertThat(pairs(again)).isEqualTo(pairs);
+
+      // Without a change, no task reads the damaged files either.
+      damageResultFiles(id(again));
+      JsonNode last = run();
+      assertThat(last.get("full_because").asString()).containsPattern("lost or damaged|no intact");
+      assertThat(pairs(last)).isEqualTo(pairs);
     }
   }
 

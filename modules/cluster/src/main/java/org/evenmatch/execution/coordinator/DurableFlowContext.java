@@ -229,6 +229,7 @@ final class DurableFlowContext implements FlowContext {
     }
     driver.reachedLogEnd();
     phase("commit");
+    leader.files.requireReadable(steps.toVerify(commit), files());
     List<FileRef> own = steps.own(commit);
     List<FileRef> needed = new ArrayList<>();
     List<FileRef> confirmed =

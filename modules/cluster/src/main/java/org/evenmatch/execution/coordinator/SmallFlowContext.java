@@ -117,13 +117,15 @@ final class SmallFlowContext implements FlowContext {
             : new WorkerCounters(own.name(), own.boot(), own.comparisons(), own.busyNanos(), 0, 0));
   }
 
-  /** False if files lack copies, which takes waiting and perhaps a fallback. */
+  /** False if files lack copies or may be damaged, which takes waiting and perhaps a fallback. */
   private boolean commitAtOnce(Flow.Commit commit) {
     phase("commit");
     FutureTask<List<FileRef>> saving =
         new FutureTask<>(() -> steps.files.saveOrRestore(steps.own(commit)));
     Thread.startVirtualThread(saving);
-    boolean isSafe = steps.endangered(commit).isEmpty();
+    boolean isSafe =
+        leader.files.unverified(steps.toVerify(commit)).isEmpty()
+            && steps.endangered(commit).isEmpty();
     List<FileRef> saved = Waits.result(saving);
     if (isSafe) {
       steps.commit(commit, Map.of(), saved);

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
@@ -25,6 +26,7 @@ import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Release;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.RunTable;
 import org.evenmatch.metadata.order.OwnJobs;
 import org.evenmatch.metadata.run.AcceptAttempts;
 import org.evenmatch.metadata.run.CommitRun;
@@ -210,12 +212,38 @@ final class StepLog implements AutoCloseable {
     return FileNames.owner(file.name()).equals(key.id());
   }
 
+  /**
+   * The files of other runs that a commit keeps, and that must first be read through. A standing
+   * order's later rounds have none, as their cost must follow the change; see
+   * journal/inherited-files.md.
+   */
+  List<FileRef> toVerify(Flow.Commit commit) {
+    return leader.leadership.read(
+        state ->
+            continuesOrder(state)
+                ? List.of()
+                : state.files().withListed(inherited(commit)).stream()
+                    .flatMap(name -> state.files().find(name).stream())
+                    .toList());
+  }
+
+  /** Whether an order has started both this run's job and the one that it builds on. */
+  private boolean continuesOrder(ClusterState state) {
+    RunTable runs = state.runs();
+    return Stream.concat(
+            Stream.of(key.id()), runs.get(key.id()).info().inputRuns().stream().limit(1))
+        .map(id -> runs.find(id).flatMap(run -> runs.find(run.info().pin())))
+        .allMatch(job -> job.filter(OwnJobs::isOwn).isPresent());
+  }
+
+  private List<String> inherited(Flow.Commit commit) {
+    return commit.keep().stream().filter(file -> !isOwn(file)).map(FileRef::name).toList();
+  }
+
   /** Those of the inherited files, and of the input that readers need too, that lack copies. */
   List<FileRef> endangered(Flow.Commit commit) {
     return leader.files.endangered(
-        commit.keep().stream().filter(file -> !isOwn(file)).map(FileRef::name).toList(),
-        List.of(key.id()),
-        deferred ? List.of(round) : List.of());
+        inherited(commit), List.of(key.id()), deferred ? List.of(round) : List.of());
   }
 
   /**

@@ -16,6 +16,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.partition.PartitionSet;
 import org.evenmatch.partition.PartitionsLost;
 import org.evenmatch.partition.ScratchDiskFull;
@@ -137,7 +138,7 @@ final class RunningTask extends AbstractTaskContext {
     } catch (PartitionsLost e) {
       return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()));
     } catch (ScratchDiskFull e) {
-      return new AttemptResult.Failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()), null);
+      return failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()));
     } catch (Failure e) {
       return failed(e.kind(), e.getMessage());
     } catch (RuntimeException | Error e) {
@@ -275,8 +276,11 @@ final class RunningTask extends AbstractTaskContext {
     }
   }
 
-  /** A fault counts against a task only if its node's disk works. */
+  /** A fault counts against a task only if its node's disk works, and it could open files. */
   private AttemptResult failed(Failure.Kind kind, String message) {
+    if (kind != Failure.Kind.BAD_INPUT && DiskMonitor.lacksDescriptors(message)) {
+      return new AttemptResult.Failed(Failure.Kind.NOT_NOW, message, null);
+    }
     try {
       if (kind != Failure.Kind.NOT_NOW && !cancelled) {
         resources.cluster().requireDisk();

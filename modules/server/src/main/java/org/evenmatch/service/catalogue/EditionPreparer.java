@@ -76,43 +76,18 @@ public final class EditionPreparer {
   /** Says that large layers are merged beside the publications, and names any fold to adopt. */
   record Folds(@Nullable String run) {}
 
-  /** Unlike a cancelled run, a failed one may succeed with more {@link Care}. */
-  static final class RunFailed extends Failure {
-    RunFailed(RunInfo run) {
-      super(Kind.JOB_ENDED, "job " + run.id() + " failed: " + run.error());
-    }
-  }
-
-  /** How hard it looks for lost files among those that an edition inherits, to do without them. */
-  enum Care {
-    NONE,
-    /** The holders read few bytes through, and of more they only say which files they have. */
-    QUICK,
-    FULL;
-
-    private static final long FEW_BYTES = 1 << 20;
-
-    boolean reads(List<FileRef> files) {
-      return this == FULL || (this == QUICK && FileRefs.bytesIn(files) <= FEW_BYTES);
-    }
-
-    boolean findsLoss(List<FileRef> files, FileStore store) {
-      return reads(files)
-          ? store.check(files).anyDestroyed()
-          : this == QUICK && store.withoutLost(files).size() < files.size();
-    }
-  }
-
   /**
    * How to go about it.
    *
    * @param seen see {@link PublishingRules#needsPublishing}
+   * @param careful whether the holders first read through all that the edition would inherit, so
+   *     that it can do without what is lost
    */
   record Options(
       double maxChurn,
       @Nullable Long seen,
       @Nullable String oldIds,
-      Care care,
+      boolean careful,
       @Nullable EarlyComparison compared,
       @Nullable Folds folds) {}
 
@@ -191,7 +166,7 @@ public final class EditionPreparer {
     }
     StoredCatalogue.Next before = withLastMembers(catalogue, runKeys);
     PreparedEdition next = prepare(id, before.catalogue(), options, runKeys);
-    Map<FileRef, List<FileRef>> files = filesOf(next, job, options.care);
+    Map<FileRef, List<FileRef>> files = filesOf(next, job, options.careful);
     files.putAll(before.newFiles());
     return now -> {
       Catalogue base = now;
@@ -227,15 +202,14 @@ public final class EditionPreparer {
   }
 
   /** An edition also keeps its job's tables, big blocks and common values, unless they are lost. */
-  private Map<FileRef, List<FileRef>> filesOf(PreparedEdition next, PublishedJob job, Care care) {
+  private Map<FileRef, List<FileRef>> filesOf(
+      PreparedEdition next, PublishedJob job, boolean careful) {
     Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
     PublishedKeys keys = job.keys();
     if (keys != null) {
       files.merge(
           next.edition(),
-          care == Care.NONE
-              ? FileRefs.in(keys)
-              : store.withoutLost(care == Care.FULL ? keys.files(store) : FileRefs.in(keys)),
+          careful ? store.withoutLost(keys.files(store)) : FileRefs.in(keys),
           (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
     }
     return files;
@@ -245,18 +219,20 @@ public final class EditionPreparer {
   private PreparedEdition prepare(
       String job, Catalogue catalogue, Options options, Set<String> runKeys) {
     Catalogue.Kept previous =
-        catalogue.hasPublications() ? latestEdition(catalogue, options.care) : null;
+        catalogue.hasPublications() ? latestEdition(catalogue, options.careful) : null;
+    if (previous != null && options.careful) {
+      // Nothing can make the lasting ids again.
+      store.requireReadable(
+          store.locate(FileRefs.in(PublishedEntities.open(store, previous).tables())), store);
+    }
     OldIds oldIds =
         options.oldIds == null
             ? null
             : OldIdUploads.find(cluster.metadata(), catalogue.dataset(), options.oldIds);
     // The run would keep most of the index unread, and so not notice a loss.
-    boolean lostIndex =
-        previous != null && options.care != Care.NONE && hasLostIndex(previous, options.care);
+    boolean lostIndex = previous != null && options.careful && hasLostIndex(previous);
     FileRef directory =
-        options.care == Care.NONE
-            ? entities.directory(job)
-            : entities.directory(job, files -> options.care.findsLoss(files, store));
+        options.careful ? entities.directory(job, this::anyDestroyed) : entities.directory(job);
     List<Renaming> renamings =
         previous == null
             ? List.of()
@@ -318,7 +294,7 @@ public final class EditionPreparer {
                   new Request(directory, previous, true, true, renamings, null, null, null)));
     }
     if (run.error() != null) {
-      throw new RunFailed(run);
+      throw new Failure(Failure.Kind.JOB_ENDED, "job " + run.id() + " failed: " + run.error());
     }
     byte[] result = CommittedJobs.result(run);
     return oldIds == null
@@ -336,13 +312,13 @@ public final class EditionPreparer {
         .toList();
   }
 
-  private boolean hasLostIndex(Catalogue.Kept edition, Care care) {
+  private boolean hasLostIndex(Catalogue.Kept edition) {
     List<FileRef> named = PublishedEntities.open(store, edition).index();
     if (named.isEmpty() || store.check(named.subList(0, 1)).anyUnreadable()) {
       return !named.isEmpty();
     }
     List<FileRef> all = FileRefs.in(named, SearchIndex.read(store, named).files());
-    return care.reads(all) ? store.check(all).anyUnreadable() : care.findsLoss(all, store);
+    return store.check(all).anyUnreadable();
   }
 
   StoredCatalogue.Next withLastMembers(Catalogue catalogue, Set<String> runKeys) {
@@ -361,14 +337,13 @@ public final class EditionPreparer {
   }
 
   /** Without its times if they are lost. Every entity then counts as changed. */
-  private Catalogue.Kept latestEdition(Catalogue catalogue, Care care) {
+  private Catalogue.Kept latestEdition(Catalogue catalogue, boolean careful) {
     Catalogue.Kept latest = catalogue.editions().getFirst();
     FileRef times = Objects.requireNonNull(latest.times()).file();
     boolean lost =
-        care != Care.NONE
+        careful
             && times != null
-            && (care.findsLoss(List.of(times), store)
-                || care.findsLoss(catalogue.changeTimes(store).files(), store));
+            && (anyDestroyed(List.of(times)) || anyDestroyed(catalogue.changeTimes(store).files()));
     return lost ? latest.with(null) : latest;
   }
 

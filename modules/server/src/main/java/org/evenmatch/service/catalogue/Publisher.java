@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeCounts;
@@ -105,9 +104,6 @@ public final class Publisher {
     }
   }
 
-  /**
-   * Only after a failure are all inherited files read through, as that grows with the catalogue.
-   */
   private StoredCatalogue.Next withJob(
       Catalogue catalogue,
       String job,
@@ -115,24 +111,8 @@ public final class Publisher {
       @Nullable Long seen,
       @Nullable String oldIds,
       Set<String> runKeys) {
-    Function<EditionPreparer.Care, StoredCatalogue.Next> attempt =
-        care ->
-            preparer
-                .withJob(
-                    catalogue,
-                    job,
-                    new EditionPreparer.Options(maxChurn, seen, oldIds, care, null, null),
-                    runKeys)
-                .apply(catalogue);
-    try {
-      return attempt.apply(EditionPreparer.Care.QUICK);
-    } catch (Failure failure) {
-      if (!(failure instanceof EditionPreparer.RunFailed)
-          && failure.kind() != Failure.Kind.DAMAGED) {
-        throw failure;
-      }
-      return attempt.apply(EditionPreparer.Care.FULL);
-    }
+    var options = new EditionPreparer.Options(maxChurn, seen, oldIds, true, null, null);
+    return preparer.withJob(catalogue, job, options, runKeys).apply(catalogue);
   }
 
   /**
@@ -174,7 +154,7 @@ public final class Publisher {
                   100,
                   null,
                   round.oldIds,
-                  round.careful ? EditionPreparer.Care.FULL : EditionPreparer.Care.NONE,
+                  round.careful,
                   compared,
                   new EditionPreparer.Folds(fold));
           return preparer
