@@ -132,7 +132,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | By [repairing-entities](repairing-entities.md) and [small-runs](small-runs.md) |
 | [inputs-and-kept-files](inputs-and-kept-files.md) | Stored digests decide what a job builds on, and a walk finds the files that it keeps | |
 | [job-tables](job-tables.md) | Look-ups in `rows` and `keys` replace the scan of key hashes | |
-| [rounds-without-scans](rounds-without-scans.md) | A later job stores a head, and reads only its changes and their partners | |
+| [rounds-without-scans](rounds-without-scans.md) | A later job stores a head, and reads only its changes and their partners | Its trust in inherited files outside rounds, by [inherited-files](inherited-files.md) |
+| [inherited-files](inherited-files.md) | A commit has one holder verify each inherited file, except in an order's later rounds | |
 | [repairing-entities](repairing-entities.md) | Entities and publications are repaired by look-ups, also inside a giant component | |
 | [rounds-on-a-large-cluster](rounds-on-a-large-cluster.md) | What would grow in a round's job on 210 nodes, and how each part was bounded | |
 | [rounds-at-full-size](rounds-at-full-size.md) | The same for a round's entities and publication | |
@@ -229,6 +230,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [balancing-and-expiry](balancing-and-expiry.md) | Four balancers that zones defeated, and why a dead member can expire after ten seconds | |
 | [two-delays](two-delays.md) | A short first time-out also cut each round of an election short, and a trim waited for a paused node | |
 | [backups](backups.md) | The caller copies the whole state and its files, and writers need no lock | |
+| [unknown-is-no-damage](unknown-is-no-damage.md) | An unreadable copy is replaced at once, and given up only after errors without a break | |
 | [lists-of-files](lists-of-files.md) | A file may list others, so a commit keeps a layer by one name | |
 | [healing-speed](healing-speed.md) | Healing at the speed of the disks | |
 | [a-large-state](a-large-state.md) | Checkpoints and snapshots encode the state without its lock | |

@@ -26,6 +26,9 @@ Entries:
 [checkpoint-stays-on-removed-node](../checkpoint-stays-on-removed-node.md),
 [commit-leaves-input-short](../commit-leaves-input-short.md),
 [dead-disk-is-never-healed](../dead-disk-is-never-healed.md),
+[failed-reads-count-as-lost-files](../failed-reads-count-as-lost-files.md),
+[job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md),
+[remove-leaves-files-in-one-zone](../remove-leaves-files-in-one-zone.md),
 [files-stay-in-two-zones](../files-stay-in-two-zones.md),
 [leader-with-stalled-disk-stops-cluster](../leader-with-stalled-disk-stops-cluster.md),
 [stalled-leader-waits-for-an-election](../stalled-leader-waits-for-an-election.md),
