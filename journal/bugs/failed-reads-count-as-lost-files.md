@@ -17,6 +17,6 @@
 
 The exchange makes a partition again after any error, and the caches keep no failure, so they needed no change. A search index that is out of reach is still built again, which changes no answer.
 
-**Test.** `ReadErrorsTest`, `DiskMonitorTest.aProbeThatGetsNoDescriptorShowsNothing`, `ExecutionServiceTest.aLackOfDescriptorsDoesNotCountAgainstATask` and `LocalFilesTest`.
+**Test.** `ReadErrorsTest`, `DiskMonitorTest.aProbeThatGetsNoDescriptorShowsNothing`, `TaskFaultsTest.aLackOfDescriptorsDoesNotCountAgainstATask` and `LocalFilesTest`.
 
 **Cost.** A job whose file stays unreadable fails after one to five minutes, not at once. A repaired copy is read back once.

@@ -3,8 +3,6 @@ package org.evenmatch.execution.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -317,20 +315,6 @@ class ExecutionServiceTest {
         (stage, task) -> {
           if (stage.equals("hash") && task == 5 && faults.getAndDecrement() > 0) {
             throw new IllegalStateException("the scratch folder is gone");
-          }
-        };
-    ShuffleFlow flow = ShuffleFlow.of(4, 100, hook);
-    assertCommits(nodes.submit(flow), flow);
-  }
-
-  @Test
-  void aLackOfDescriptorsDoesNotCountAgainstATask() {
-    nodes = new TestNodes(folder, 5, 0, ROOMY);
-    AtomicInteger faults = new AtomicInteger(4);
-    BiConsumer<String, Integer> hook =
-        (stage, task) -> {
-          if (stage.equals("hash") && task == 5 && faults.getAndDecrement() > 0) {
-            throw new UncheckedIOException(new IOException("Too many open files"));
           }
         };
     ShuffleFlow flow = ShuffleFlow.of(4, 100, hook);
