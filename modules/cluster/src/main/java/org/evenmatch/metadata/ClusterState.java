@@ -111,11 +111,6 @@ public final class ClusterState {
     begin(ancestry);
   }
 
-  /** The same. The clock plays no part. */
-  public void resume(Ancestry ancestry, long unused) {
-    resume(ancestry);
-  }
-
   /** Goes on with a backup's tables, but for those that describe this cluster itself. */
   public void takeOver(ClusterState backup, boolean withCredentials) {
     tables =

@@ -79,11 +79,6 @@ public final class Restoration {
           backup.credentials().find(null, null).size());
     }
 
-    /** The same. The clock plays no part. */
-    public static Plan of(ClusterState backup, long unused) {
-      return of(backup);
-    }
-
     /** The commands that free those of an earlier attempt's files which this backup lacks. */
     public List<Abandon> freeing(List<String> earlier) {
       Set<String> needed = earlier.isEmpty() ? Set.of() : Set.copyOf(files);
@@ -264,11 +259,6 @@ public final class Restoration {
       implements Command<Boolean> {
     public Finish(String id, boolean credentials) {
       this(id, credentials, null, true);
-    }
-
-    /** The same. The clock plays no part. */
-    public Finish(String id, boolean credentials, long unused) {
-      this(id, credentials);
     }
 
     @Override

@@ -2,7 +2,6 @@ package org.evenmatch.service.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -45,7 +44,7 @@ public final class Restores {
     }
     // A second state may not fit the heap of a voter that has one.
     cluster.metadata().query(new Restoration.RequireEmpty());
-    Restoration.Plan plan = Restoration.Plan.of(decode(state), Instant.now().getEpochSecond());
+    Restoration.Plan plan = Restoration.Plan.of(decode(state));
     plan.commands().forEach(cluster.metadata()::submit);
     plan.freeing(List.of(cluster.metadata().query(new Restoration.ListSent(plan.id()))))
         .forEach(cluster.metadata()::submit);
@@ -75,9 +74,7 @@ public final class Restores {
   /** Installs the backup, once every holder has confirmed its copies. */
   public void finish(String id, boolean credentials) {
     var _ = store.restore(arrived(id));
-    cluster
-        .metadata()
-        .submit(new Restoration.Finish(id, credentials, Instant.now().getEpochSecond()));
+    cluster.metadata().submit(new Restoration.Finish(id, credentials));
   }
 
   private List<FileRef> arrived(String id) {

@@ -86,8 +86,7 @@ final class CatalogueLog {
       SwapOnce.Receipt receipt = receipt(change);
       try {
         if (receipt == null) {
-          StoredCatalogue.Next next =
-              step.apply(stored.toChange(cluster, System.currentTimeMillis()));
+          StoredCatalogue.Next next = step.apply(stored.toChange(cluster));
           receipt = swap(change, stored, confirm(stored, next, clock));
         }
       } catch (Failure failure) {
@@ -120,9 +119,7 @@ final class CatalogueLog {
     for (stored = read(dataset);
         stored.catalogue().lastNumber() == latest;
         stored = read(dataset)) {
-      StoredCatalogue.Next next =
-          confirm(
-              stored, prepared.apply(stored.toChange(cluster, System.currentTimeMillis())), clock);
+      StoredCatalogue.Next next = confirm(stored, prepared.apply(stored.toChange(cluster)), clock);
       SwapReferences swap = stored.swapFor(next, cluster.id());
       if (cluster.metadata().submit(entry.apply(next.catalogue().latest().number(), swap))) {
         return;

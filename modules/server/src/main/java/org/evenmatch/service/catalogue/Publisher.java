@@ -92,7 +92,7 @@ public final class Publisher {
    */
   public IdImport pair(RunInfo job, String oldIds) {
     requireNotFollowed(job.dataset());
-    Catalogue now = log.read(job.dataset()).toChange(cluster, clock.millis());
+    Catalogue now = log.read(job.dataset()).toChange(cluster);
     Catalogue next = withJob(now, job.id(), 100, null, oldIds, new HashSet<>()).catalogue();
     return Objects.requireNonNull(
         PublishedEntities.open(store, next.editions().getFirst()).imported());

@@ -78,7 +78,7 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen,
    * The catalogue to change. A restore or a recovery gives the cluster another id, and may have
    * lost publications whose numbers users hold, so numbers then skip ahead.
    */
-  Catalogue toChange(Cluster now, long millis) {
+  Catalogue toChange(Cluster now) {
     boolean wentBack =
         cluster == null
             ? now.metadata().query(new BackupTable.WentBack())
