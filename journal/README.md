@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry describes the code
 of its day, and the [manual](../README.md#documentation) describes today's. The last column says where a later decision replaced it.
+The work between 0.7.0 and the first commit of 0.8.0 came into the history as one commit, so the commits that entries name from that time are not in it.
 
 ## The shape of a job
 
@@ -215,6 +216,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | --- | --- | --- |
 | [reads-go-through-the-log](reads-go-through-the-log.md) | Why a read waits for a log entry | For published entities, by [look-ups-without-the-log](look-ups-without-the-log.md) |
 | [voters-never-restart-on-their-log](voters-never-restart-on-their-log.md) | A restarted voter cannot know that its disk is current | |
+| [restarting-on-proof](restarting-on-proof.md) | Voters restart by themselves only if two old disks cannot hide a change | |
+| [ids-without-clocks](ids-without-clocks.md) | Numbers skip by random steps where a history may fork | |
 | [losing-the-leader](losing-the-leader.md) | Recovering from a lost leader sooner, with the same time-outs | In part: [a-leader-that-hangs](a-leader-that-hangs.md) shortens them |
 | [a-leader-that-hangs](a-leader-that-hangs.md) | Voters call a quiet leader, and elect after 2 s without an answer | |
 | [ratis-acknowledgements](ratis-acknowledgements.md) | A guard that lets a follower acknowledge only what is on its disk | By [patching-ratis](patching-ratis.md) |
@@ -230,6 +233,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [balancing-and-expiry](balancing-and-expiry.md) | Four balancers that zones defeated, and why a dead member can expire after ten seconds | |
 | [two-delays](two-delays.md) | A short first time-out also cut each round of an election short, and a trim waited for a paused node | |
 | [backups](backups.md) | The caller copies the whole state and its files, and writers need no lock | |
+| [final-backups](final-backups.md) | A writer claims its files before its manifest, so the latest manifest is final | |
+| [checked-temporary-files](checked-temporary-files.md) | One class checks all temporary files, and another all mapped tables | |
+| [inherited-files](inherited-files.md) | A commit verifies the files that it inherits, except in a standing order's later rounds | |
 | [unknown-is-no-damage](unknown-is-no-damage.md) | An unreadable copy is replaced at once, and given up only after errors without a break | |
 | [lists-of-files](lists-of-files.md) | A file may list others, so a commit keeps a layer by one name | |
 | [healing-speed](healing-speed.md) | Healing at the speed of the disks | |

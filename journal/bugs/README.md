@@ -21,6 +21,7 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | --- | --- |
 | A late request has the same bytes as a new one, so a change must say which state its sender saw. | `UnlessOvertaken`, `ChangeSender`; `SwapReferences` for publications |
 | A repeat gets the first answer, also a refusal. A key whose answer is forgotten is refused. | `RequestTable` |
+| A file of a feed may undo any that was loaded before it, so the newer ones follow again. | `FeedFiles` |
 | A key binds the whole request, with any parameter that is added later. | `Fingerprints`, `RequestFingerprint` |
 | "The latest" changes between two steps, so [a read](lessons/feed.md) names its publication and holds it. | `HeldPublications`; `ReadLeases` for jobs |
 | One record or one source must not stop everybody's load or export. | `SourceLoads`, `Overflow` |
@@ -32,6 +33,7 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | A result commits only after a count has shown that no work was lost or doubled. | `CoverageCheck`; `MaskCheck` and `NewBaseFlow` for chains of jobs |
 | New code must not recompute what old code stored. Store the revision that made each value. | `Revisions`, `MarcRevisions` |
 | A job builds on another only if every input that it cannot handle is equal, also an unknown one. | `JobInputs` |
+| A commit keeps no inherited file that nobody can read. | `StepLog` |
 | The bound on a worker's share also holds when it helps others. | `ComparisonQuota` |
 | A fit that has taken look-alikes for duplicates is refused. | `Plausibility`, `LookAlikes` |
 | A fix that parts two look-alikes often parts two copies. Test the opposite case too. | `MarcCase`, with the pairs of `marc-cases.txt` |
@@ -48,6 +50,13 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | A copy counts only if its holder confirms it and its disk works. | `ReplicationEnforcer`, `DiskMonitor` |
 | The way out of a full disk needs space itself, so reserve it. | `Ballast`, `SpareInodes` |
 | The lack of an error is no confirmation, and a listing that lacks a file is no proof. | `Visibility`, `BackupPruner` |
+| Only bytes that were read prove damage or absence. A failed call is tried again, and never cached. | `StoredSegment`, `StateFile`, `FileLookups`, `ReadErrors` |
+| A failed call is no answer. A recovery refuses while a running node cannot say what it holds. | `Threads.poll`, `LogSearch` |
+| A silent voter may be the only sound holder of a change. Restart on proof, or on the operator's word. | `RecoveryQuorum` |
+| No id depends on a clock. Where a history may fork, numbers skip by a random step. | `IdGaps` |
+| A count of copies does not say that a file is durable. | `DurabilityPolicy` |
+| Check every byte that comes back from a temporary file, and never blame the input for the disk. | `TemporaryFile`, `CheckedTable`, `Blame` |
+| Report and count a backup only if it is final and would restore. | `BackupWriter`, `BackupPruner` |
 
 ## [Memory](lessons/memory.md), [shared nodes](lessons/requests-on-a-shared-node.md) and [commands](lessons/clients.md)
 

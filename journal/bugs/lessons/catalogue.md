@@ -46,4 +46,8 @@ Entries:
 [status-asks-for-nodes-that-are-up](../status-asks-for-nodes-that-are-up.md),
 [status-calls-an-unmounted-disks-files-lost](../status-calls-an-unmounted-disks-files-lost.md),
 [merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),
-[parquet-changes-do-not-fit-an-earlier-export](../parquet-changes-do-not-fit-an-earlier-export.md).
+[parquet-changes-do-not-fit-an-earlier-export](../parquet-changes-do-not-fit-an-earlier-export.md),
+[merged-since-skips-the-upgrade](../merged-since-skips-the-upgrade.md),
+[retired-ids-lead-to-each-other](../retired-ids-lead-to-each-other.md),
+[sru-splits-only-at-ascii-spaces](../sru-splits-only-at-ascii-spaces.md),
+[unknown-source-passes-between-known-ones](../unknown-source-passes-between-known-ones.md).

@@ -64,4 +64,6 @@ Entries:
 [output-to-descriptor-replaces-log](../output-to-descriptor-replaces-log.md),
 [pipe-load-refused-once-rejects-exists](../pipe-load-refused-once-rejects-exists.md),
 [rejects-overwrites-input-in-folder](../rejects-overwrites-input-in-folder.md),
-[spreadsheet-formula-after-nul](../spreadsheet-formula-after-nul.md).
+[spreadsheet-formula-after-nul](../spreadsheet-formula-after-nul.md),
+[python-job-reads-row-numbers-as-ids](../python-job-reads-row-numbers-as-ids.md),
+[python-takes-digits-for-ids](../python-takes-digits-for-ids.md).

@@ -18,3 +18,5 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [An export that had exited 0 could be gone after a power cut](../export-lost-in-a-power-cut.md)
 - [One `backup` without `--keep` deleted a longer history](../backup-without-keep-deletes-the-history.md)
 - [Two exports entered one folder of a bucket, and one deleted the other's rows](../two-exports-share-a-bucket-folder.md)
+- [A backup exited 0, and was then deleted](../confirmed-backup-is-withdrawn.md)
+- [A backup exited 0 with damaged metadata, and pushed out the good ones](../flipped-bit-spoils-a-backup.md)

@@ -73,4 +73,6 @@ Entries:
 [unnamed-index-level-is-a-field](../unnamed-index-level-is-a-field.md),
 [refused-listing-lets-names-become-sources](../refused-listing-lets-names-become-sources.md),
 [crafted-id-replaces-an-unchecked-row](../crafted-id-replaces-an-unchecked-row.md),
-[first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md).
+[first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md),
+[cut-dump-removes-what-changes-added](../cut-dump-removes-what-changes-added.md),
+[new-record-hides-a-slipped-one](../new-record-hides-a-slipped-one.md).

@@ -66,4 +66,7 @@ Entries:
 [second-night-uses-up-undo](../second-night-uses-up-undo.md),
 [undo-skips-a-replace-with-other-partitions](../undo-skips-a-replace-with-other-partitions.md),
 [undo-skips-dump-after-sourceless-batch](../undo-skips-dump-after-sourceless-batch.md),
-[undone-sources-lose-fields](../undone-sources-lose-fields.md).
+[undone-sources-lose-fields](../undone-sources-lose-fields.md),
+[late-change-undoes-newer-files](../late-change-undoes-newer-files.md),
+[sync-misreads-times-in-names](../sync-misreads-times-in-names.md),
+[empty-bucket-folder-stops-a-source](../empty-bucket-folder-stops-a-source.md).

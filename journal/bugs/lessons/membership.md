@@ -87,4 +87,6 @@ Entries:
 [fault-tests-were-eased](../fault-tests-were-eased.md),
 [half-cut-episode-waits-for-idle-runners](../half-cut-episode-waits-for-idle-runners.md),
 [overload-looks-like-failure](../overload-looks-like-failure.md),
-[slow-leader-keeps-the-lead](../slow-leader-keeps-the-lead.md).
+[slow-leader-keeps-the-lead](../slow-leader-keeps-the-lead.md),
+[slow-voters-restart-for-ever](../slow-voters-restart-for-ever.md),
+[stepping-down-loses-a-reply](../stepping-down-loses-a-reply.md).

@@ -39,4 +39,5 @@ Entries:
 [continuation-wipes-record](../continuation-wipes-record.md),
 [oai-deletes-wrong-record](../oai-deletes-wrong-record.md),
 [oai-deletions-behind-a-digit-prefix-miss](../oai-deletions-behind-a-digit-prefix-miss.md),
-[oai-end-misses-the-001](../oai-end-misses-the-001.md).
+[oai-end-misses-the-001](../oai-end-misses-the-001.md),
+[xml-1.1-cdata-swallows-a-record](../xml-1.1-cdata-swallows-a-record.md).

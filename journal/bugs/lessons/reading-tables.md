@@ -72,4 +72,6 @@ Entries:
 [spark-json-folder-refused](../spark-json-folder-refused.md),
 [undecodable-names-merge-sources](../undecodable-names-merge-sources.md),
 [unfinished-folder-stops-all-sources](../unfinished-folder-stops-all-sources.md),
-[unfinished-spark-folder-loads](../unfinished-spark-folder-loads.md).
+[unfinished-spark-folder-loads](../unfinished-spark-folder-loads.md),
+[hadoop-lz4-pages-misread](../hadoop-lz4-pages-misread.md),
+[unfinished-bucket-folder-loads](../unfinished-bucket-folder-loads.md).

@@ -58,4 +58,10 @@ Entries:
 [library-folder-lists-only-removed-nodes](../library-folder-lists-only-removed-nodes.md),
 [pause-cancels-a-compute-nodes-drain](../pause-cancels-a-compute-nodes-drain.md),
 [connection-file-in-a-local-folder-is-ignored](../connection-file-in-a-local-folder-is-ignored.md),
-[restore-that-did-not-fit-keeps-the-disks-full](../restore-that-did-not-fit-keeps-the-disks-full.md).
+[restore-that-did-not-fit-keeps-the-disks-full](../restore-that-did-not-fit-keeps-the-disks-full.md),
+[fast-clock-repeats-ids](../fast-clock-repeats-ids.md),
+[forced-recovery-misses-late-voters](../forced-recovery-misses-late-voters.md),
+[node-starts-with-a-damaged-identity](../node-starts-with-a-damaged-identity.md),
+[recovery-misses-a-node-on-a-new-address](../recovery-misses-a-node-on-a-new-address.md),
+[recovery-passes-over-a-running-node](../recovery-passes-over-a-running-node.md),
+[two-old-disks-lose-a-confirmed-load](../two-old-disks-lose-a-confirmed-load.md).

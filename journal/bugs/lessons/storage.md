@@ -36,4 +36,9 @@ Entries:
 [new-holders-count-as-lost](../new-holders-count-as-lost.md),
 [scrubber-reads-the-cache](../scrubber-reads-the-cache.md),
 [swapped-addresses-fail-a-job](../swapped-addresses-fail-a-job.md),
-[unmounted-disks-fail-a-job](../unmounted-disks-fail-a-job.md).
+[unmounted-disks-fail-a-job](../unmounted-disks-fail-a-job.md),
+[damaged-leader-log-strands-a-voter](../damaged-leader-log-strands-a-voter.md),
+[failed-read-counts-as-a-damaged-log](../failed-read-counts-as-a-damaged-log.md),
+[failed-sync-of-a-full-segment](../failed-sync-of-a-full-segment.md),
+[flipped-bit-in-an-upload-is-confirmed](../flipped-bit-in-an-upload-is-confirmed.md),
+[read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md).

@@ -9,4 +9,5 @@ Entries:
 [job-cut-for-compute-nodes-fails-on-storage-nodes](../job-cut-for-compute-nodes-fails-on-storage-nodes.md),
 [leader-cut-from-two-nodes-stops-writes](../leader-cut-from-two-nodes-stops-writes.md),
 [requests-fill-the-heap-and-fail-a-job](../requests-fill-the-heap-and-fail-a-job.md),
-[waiting-tasks-hold-unreserved-memory](../waiting-tasks-hold-unreserved-memory.md).
+[waiting-tasks-hold-unreserved-memory](../waiting-tasks-hold-unreserved-memory.md),
+[tests-that-failed-by-chance](../tests-that-failed-by-chance.md).
