@@ -6,7 +6,7 @@
 
 **Cause.** For XML 1.1, the JDK's parser misses the end of a section in `]]]>`.
 
-**Fix.** `XmlDocument` parses with Woodstox. `XmlSource` turns the two further line ends of XML 1.1 into line feeds, which Woodstox does only when it decodes the bytes itself.
+**Fix.** `XmlDocument` parses with Woodstox.
 
 | option | why it lost |
 | --- | --- |
@@ -15,6 +15,8 @@
 | Xerces | It makes itself the default SAX and DOM parser of every program that uses the Java library. |
 
 Both parsers read 20,000 mutations of one document. Where both accepted it, the elements, attributes and text were the same. Woodstox also accepts U+FFFF, and refuses a malformed name of an encoding or colon in a name. The JDK's parser threw an internal error for a DOCTYPE inside an element.
+
+A second tester found that Woodstox reports a bare control character as an I/O error, which passed for an outage. It is bad input again.
 
 **Test.** `MarcXmlTest.cdataMayEndInBrackets`.
 

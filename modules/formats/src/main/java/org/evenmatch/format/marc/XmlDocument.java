@@ -2,6 +2,7 @@ package org.evenmatch.format.marc;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ final class XmlDocument {
   private final List<Open> open = new ArrayList<>();
   private final AttributesImpl attributes = new AttributesImpl();
   private @Nullable XMLStreamReader2 parser;
+  private String version = "1.0";
   private int linesBefore;
 
   /** The handler hears of elements and of their text. */
@@ -51,7 +53,9 @@ final class XmlDocument {
         linesBefore = line() - 1;
       }
     } catch (XMLStreamException e) {
-      if (e.getCause() instanceof IOException cause) {
+      // The parser throws a CharConversionException for a character that XML 1.1 forbids.
+      if (e.getCause() instanceof IOException cause
+          && !(cause instanceof CharConversionException)) {
         throw cause;
       }
       // The message's further lines give the place in the parser's own stretch.
@@ -70,7 +74,7 @@ final class XmlDocument {
 
   /** The text that brings a new parser to where this one stands, if that is between elements. */
   String preamble() {
-    StringBuilder preamble = new StringBuilder("<?xml version='" + source.version() + "'?>");
+    StringBuilder preamble = new StringBuilder("<?xml version='" + version + "'?>");
     open.forEach(tag -> preamble.append('<').append(tag.name).append(tag.namespaces).append('>'));
     return preamble.toString();
   }
@@ -79,6 +83,7 @@ final class XmlDocument {
   private boolean parseStretch() throws XMLStreamException, SAXException {
     XMLStreamReader2 xml = (XMLStreamReader2) factory().createXMLStreamReader(source);
     parser = xml;
+    version = Objects.requireNonNullElse(xml.getVersion(), version);
     for (int repeated = open.size(); repeated > 0; repeated--) {
       xml.next();
     }

@@ -30,8 +30,6 @@ final class XmlSource extends Reader {
 
   private static final int DECLARATION_BYTES = 1024;
 
-  private static final Pattern VERSION_1_1 = Pattern.compile("<\\?xml\\s+version\\s*=\\s*.1\\.1.");
-
   private final Reader in;
   private final int stretch;
   private final char[] buffer = new char[2 * READ_CHARS];
@@ -40,8 +38,6 @@ final class XmlSource extends Reader {
   private char last;
   private CharBuffer preamble = CharBuffer.allocate(0);
   private long given;
-  private boolean begun;
-  private boolean isVersion11;
 
   /** What was given last, if that reached no further than one tag. */
   private String latest = "";
@@ -110,11 +106,6 @@ final class XmlSource extends Reader {
     return "" + UndecodedBytes.mark((halves.charAt(0) << 4) + (halves.charAt(1) & 0xF));
   }
 
-  /** The version of XML that the file declares, once a parser has begun. */
-  String version() {
-    return isVersion11 ? "1.1" : "1.0";
-  }
-
   /** Whether the parser has had its stretch, and has nothing past the end of this element. */
   boolean mayHandOverAfter(String element) {
     if (!latest.endsWith(">")) {
@@ -161,18 +152,11 @@ final class XmlSource extends Reader {
     end = 0;
     // The text is read into the second half, as it may double.
     int count = in.read(buffer, READ_CHARS, READ_CHARS);
-    if (!begun && count > 0) {
-      begun = true;
-      isVersion11 = VERSION_1_1.matcher(CharBuffer.wrap(buffer, READ_CHARS, count)).lookingAt();
-    }
     for (int i = 0; i < count; i++) {
       char next = buffer[READ_CHARS + i];
       if (Character.isLowSurrogate(next) && !Character.isHighSurrogate(last)) {
         buffer[end++] = (char) (UNDECODED + ((next >> 4) & 0xF));
         buffer[end++] = (char) (UNDECODED + 16 + (next & 0xF));
-      } else if (isVersion11 && (next == '\u0085' || next == '\u2028')) {
-        // The parser knows these line ends only if it does the decoding.
-        buffer[end++] = '\n';
       } else {
         buffer[end++] = next;
       }

@@ -198,6 +198,16 @@ class MarcXmlTest {
   }
 
   @Test
+  void aBareControlCharacterInXml11IsAFaultOfTheInput() throws IOException {
+    String xml = "<?xml version='1.1'?><all>" + record("1", "\u0098The") + "</all>";
+
+    assertThat(read(xml.getBytes(UTF_8), Integer.MAX_VALUE))
+        .singleElement()
+        .asString()
+        .contains("not well-formed", "0x98");
+  }
+
+  @Test
   void namesThatWereMetLongAgoAreForgotten() throws IOException, SAXException {
     String xml =
         IntStream.range(0, 100_000)
