@@ -106,7 +106,13 @@ def _stored(column: pa.ChunkedArray) -> pa.ChunkedArray:
 def _as_text(column: pa.ChunkedArray) -> pa.ChunkedArray:
     if hasattr(column.type, "storage_type"):
         return pa.chunked_array([list(map(str, column.to_pylist()))], pa.string())
-    return column.cast(pa.string())
+    try:
+        return column.cast(pa.string())
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        texts = [
+            each.hex() if isinstance(each, bytes) else str(each) for each in column.to_pylist()
+        ]
+        return pa.chunked_array([texts], pa.string())
 
 
 def _from_pandas(frame: Any) -> pa.Table:

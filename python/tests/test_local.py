@@ -47,6 +47,9 @@ def test_a_job_reads_the_tables_ids():
     }
     found = dedupe({"id": ["4711-a", "4712-a", "4711-b"], "name": ["a", "b", "c"]}, job=job)
     assert found["entity_id"].to_pylist() == ["4711-a", "4712-a", "4711-a"]
+    binary = [b"\xff\xfe1", b"\xff\xff1", b"\xff\xfe2"]
+    found = dedupe({"id": binary, "name": ["a", "b", "c"]}, job=job)
+    assert found["entity_id"].to_pylist() == [binary[0], binary[1], binary[0]]
 
 
 @pytest.mark.parametrize("rows", [0, 1])
