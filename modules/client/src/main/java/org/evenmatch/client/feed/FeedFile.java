@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     picks
  */
 record FeedFile(Kind kind, Path path, String name, String series, String time) {
-  private static final int LONGEST_TIME = 64;
+  private static final int LONGEST_TIME = 54;
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
   /** Any other part with digits may tell the time, as in lib1.D260105.csv. */
@@ -49,8 +49,8 @@ record FeedFile(Kind kind, Path path, String name, String series, String time) {
   }
 
   /**
-   * Whether the first numbers that differ may be dates of two forms, such as a month and a day. A
-   * counter grows by one digit, and a time of day may follow a whole date.
+   * Whether the first numbers that differ may be of two forms, such as a month and a day. A counter
+   * grows by one digit, and a time of day may follow a whole date.
    */
   boolean mayDifferInForm(FeedFile other) {
     String[] own = time.split("-", -1);
@@ -60,7 +60,8 @@ record FeedFile(Kind kind, Path path, String name, String series, String time) {
       return false;
     }
     int shorter = Math.min(own[at].length(), others[at].length());
-    return shorter >= 4 && shorter < 8 && Math.abs(own[at].length() - others[at].length()) > 1;
+    int longer = Math.max(own[at].length(), others[at].length());
+    return shorter < 8 && longer >= 6 && longer - shorter > 1;
   }
 
   /** Whether its numbers are lower, as far as both names have numbers of the same lengths. */
@@ -73,6 +74,12 @@ record FeedFile(Kind kind, Path path, String name, String series, String time) {
       }
     }
     return false;
+  }
+
+  /** Whether both have numbers, and the same ones as far as both go. */
+  boolean sharesTime(String other) {
+    return !time.isEmpty()
+        && ((time + "-").startsWith(other + "-") || (other + "-").startsWith(time + "-"));
   }
 
   String mark() {

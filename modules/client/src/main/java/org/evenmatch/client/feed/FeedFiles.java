@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -50,16 +52,24 @@ public final class FeedFiles {
    *
    * @param turn counts the source's loads, and is 0 for a file that has had none
    */
-  private record Mark(String content, String time, String series, long turn) {
+  private record Mark(Kind kind, String content, String time, String series, long turn) {
+    private static final Pattern TEXT =
+        Pattern.compile("(DUMPS|CHANGES|DELETIONS)\\.(\\w+)\\.([0-9-]*)\\.(\\w+)\\.([0-9]{1,9})");
+
     static Mark of(Map<String, String> marks, String name) {
-      String[] parts = marks.getOrDefault(name, "").split("\\.", -1);
-      return parts.length == 4 && parts[3].matches("[0-9]{1,9}")
-          ? new Mark(parts[0], parts[1], parts[2], Long.parseLong(parts[3]))
-          : new Mark("", "", "", 0);
+      Matcher parts = TEXT.matcher(marks.getOrDefault(name, ""));
+      return parts.matches()
+          ? new Mark(
+              Kind.valueOf(parts.group(1)),
+              parts.group(2),
+              parts.group(3),
+              parts.group(4),
+              Long.parseLong(parts.group(5)))
+          : new Mark(Kind.CHANGES, "", "", "", 0);
     }
 
     String text() {
-      return String.join(".", content, time, series, Long.toString(turn));
+      return String.join(".", kind.name(), content, time, series, Long.toString(turn));
     }
   }
 
@@ -151,42 +161,36 @@ public final class FeedFiles {
     Map<String, Mark> loaded = new HashMap<>();
     marks.keySet().forEach(name -> loaded.put(name, Mark.of(marks, name)));
     long lastTurn = loaded.values().stream().mapToLong(Mark::turn).max().orElse(0);
-    if (place == 0) {
-      listedAtTurn = lastTurn;
-      place = placeOfLoadedDump(marks);
-    }
-    List<Mark> all = List.copyOf(loaded.values());
-    loaded.keySet().removeAll(present);
+    listedAtTurn = place == 0 ? lastTurn : listedAtTurn;
+    List<Mark> gone =
+        loaded.keySet().stream().filter(name -> !present.contains(name)).map(loaded::get).toList();
     while (place < files.size()) {
       FeedFile file = files.get(place++);
       Mark saved = Mark.of(marks, file.mark());
-      if (content(file).equals(saved.content) && !isOvertaken(file, saved, loaded)) {
+      if (content(file).equals(saved.content) && !isOvertaken(file, saved, gone)) {
         turnBefore = Math.max(turnBefore, saved.turn);
         continue;
       }
       requireItsTurn(file, marks);
       if (file.kind() != Kind.DUMPS) {
-        requireNewerFiles(file, saved, all, loaded.values());
+        requireNoneNewer(file, saved, dated ? gone : loaded.values());
+        Mark dump = Mark.of(marks, FeedMarks.HOLDING);
+        requireNoneNewer(file, saved, canLoadAgain(dump) ? List.of() : List.of(dump));
       } else if (feed.folders().size() > 1) {
         requireNewerChanges(file, marks);
       }
       turnBefore = lastTurn + 1;
-      Mark mark = new Mark(content(file), file.time(), file.series(), turnBefore);
+      Mark mark = new Mark(file.kind(), content(file), file.time(), file.series(), turnBefore);
       return Optional.of(
           new Due(file.kind(), file.path(), hashed(file.path()).watched, step(file, mark, marks)));
     }
     return Optional.empty();
   }
 
-  /** The files before a dump that is loaded have nothing to add to it. */
-  private int placeOfLoadedDump(Map<String, String> marks) throws IOException {
-    for (int at = 0; at < files.size(); at++) {
-      FeedFile file = files.get(at);
-      if (file.kind() == Kind.DUMPS && content(file).equals(Mark.of(marks, file.mark()).content)) {
-        return at;
-      }
-    }
-    return 0;
+  /** It wipes out the changes before it, so lower numbers alone must not make them that. */
+  private boolean canLoadAgain(Mark dump) throws IOException {
+    FeedFile last = files.stream().filter(file -> file.kind() == Kind.DUMPS).findAny().orElse(null);
+    return feed.order() != null && last != null && content(last).equals(dump.content);
   }
 
   private String content(FeedFile file) throws IOException {
@@ -195,15 +199,14 @@ public final class FeedFiles {
   }
 
   /** Whether an older file, which may have gone since, was loaded after this one. */
-  private boolean isOvertaken(FeedFile file, Mark saved, Map<String, Mark> gone) {
+  private boolean isOvertaken(FeedFile file, Mark saved, List<Mark> gone) {
     if (!dated || saved.turn < turnBefore) {
       return dated;
     }
-    for (Map.Entry<String, Mark> each : gone.entrySet()) {
-      Mark other = each.getValue();
+    for (Mark other : gone) {
       if (other.turn > saved.turn && isComparable(file, other)) {
         int order = FeedFile.compareTimes(other.time, file.time());
-        if (order < 0 || (order == 0 && each.getKey().equals(FeedMarks.HOLDING))) {
+        if (order < 0 || (order == 0 && other.kind.compareTo(file.kind()) < 0)) {
           return true;
         }
       }
@@ -244,35 +247,38 @@ public final class FeedFiles {
     }
   }
 
-  /** A mended or late file undoes newer ones, so it is refused unless they can follow again. */
-  private void requireNewerFiles(FeedFile file, Mark saved, List<Mark> all, Collection<Mark> gone) {
-    for (Mark other : dated ? gone : all) {
+  /** Refuses a mended or late file that would undo one of these, which cannot follow again. */
+  private void requireNoneNewer(FeedFile file, Mark saved, Collection<Mark> others) {
+    for (Mark other : others) {
       if (other.turn == 0 || other.turn > listedAtTurn || other.equals(saved)) {
         continue;
       }
-      if (!isComparable(file, other)) {
-        if (file.looksOlderThan(other.time)) {
-          throw notKnownToBeLast(file, other);
-        }
-        continue;
-      }
-      int order = FeedFile.compareTimes(file.time(), other.time);
-      boolean mended = saved.turn > 0 && saved.turn < other.turn;
-      if (order < 0 || (order == 0 && mended && dated)) {
-        throw dated
-            ? Failure.badInput(
-                ("%s would undo a newer file that has left its folder (that of %s); put that back,"
-                        + " or give this one a later name if it is the newest")
-                    .formatted(file.name(), other.time))
-            : notKnownToBeLast(file, other);
+      boolean comparable = isComparable(file, other);
+      boolean older =
+          comparable
+              ? FeedFile.compareTimes(file.time(), other.time) < 0
+              : file.looksOlderThan(other.time);
+      boolean firstOfItsTime =
+          file.kind() == other.kind
+              ? saved.turn > 0 && saved.turn < other.turn
+              : file.kind().compareTo(other.kind) < 0;
+      if (older || (firstOfItsTime && file.sharesTime(other.time))) {
+        throw Failure.badInput(refusal(file, other, dated && comparable));
       }
     }
   }
 
-  private static Failure notKnownToBeLast(FeedFile file, Mark other) {
-    return Failure.badInput(
-        "the names do not tell whether %s comes before the loaded file of %s%s"
-            .formatted(file.name(), other.time, STATE_THE_ORDER));
+  private static String refusal(FeedFile file, Mark newer, boolean certain) {
+    if (newer.kind == Kind.DUMPS) {
+      return "%s looks older than the loaded dump of %s; remove it, or give it a later name"
+          .formatted(file.name(), newer.time);
+    }
+    return certain
+        ? ("%s would undo a newer file that has left its folder (that of %s); put that back, or"
+                + " give this one a later name if it is the newest")
+            .formatted(file.name(), newer.time)
+        : "the names do not tell whether %s comes before the loaded file of %s%s"
+            .formatted(file.name(), newer.time, STATE_THE_ORDER);
   }
 
   /** A dump undoes the changes that were loaded before it, so the newer ones must follow again. */

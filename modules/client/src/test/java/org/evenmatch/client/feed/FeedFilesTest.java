@@ -64,13 +64,31 @@ class FeedFilesTest {
   }
 
   @Test
-  void aChangeFromBeforeTheLoadedDumpWaitsUntilAnEarlierDumpIsTheLast() throws IOException {
-    put(Kind.DUMPS, "x", "1.csv", "3.csv");
+  void aChangeFromBeforeTheLoadedDumpNeedsAnOrderAndThatDump() throws IOException {
+    put(Kind.DUMPS, "x", "3.csv");
     assertThat(due()).containsExactly("3.csv");
     put(Kind.CHANGES, "x", "2.csv");
-    assertThat(due()).isEmpty();
-    Files.delete(temp.resolve("DUMPS/3.csv"));
-    assertThat(due()).containsExactly("1.csv", "2.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("2.csv looks older than the loaded dump");
+    order = Pattern.compile("[0-9]+");
+    assertThat(due()).containsExactly("2.csv", "3.csv");
+    put(Kind.CHANGES, "x", "1.csv");
+    put(Kind.DUMPS, "x", "6.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("1.csv looks older than the loaded dump");
+    Files.delete(temp.resolve("CHANGES/1.csv"));
+    assertThat(due()).containsExactly("6.csv");
+  }
+
+  @Test
+  void noChangeUndoesTheDeletionsOfItsOwnTime() throws IOException {
+    put(Kind.DELETIONS, "x", "del_02.txt");
+    assertThat(due()).hasSize(1);
+    put(Kind.CHANGES, "x", "upd_02.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("whether upd_02.csv comes before");
+    order = Pattern.compile("[0-9]+");
+    Files.delete(temp.resolve("DELETIONS/del_02.txt"));
+    assertThatThrownBy(this::due).hasMessageContaining("upd_02.csv would undo");
+    put(Kind.DELETIONS, "x", "del_02.txt");
+    assertThat(due()).containsExactly("upd_02.csv", "del_02.txt");
   }
 
   @Test
