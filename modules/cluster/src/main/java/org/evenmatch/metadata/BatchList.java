@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -300,10 +301,13 @@ public final class BatchList {
     return anyRemoved();
   }
 
-  /** Whether a source's latest dump had this digest, whatever has been loaded since. */
-  public boolean hasDump(String source, String digest) {
+  /** That of a source's latest dump, whatever has been loaded since. */
+  public Optional<String> dumpDigest(String source) {
     return ownOf(source).stream()
-        .anyMatch(entry -> entry.dump() != null && digest.equals(entry.dump().digest()));
+        .map(Entry::dump)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(Dump::digest);
   }
 
   /** Loading the same dump again must not use up the undo of the first load. */

@@ -42,6 +42,7 @@ final class Fingerprint {
   private final MessageDigest sha256 = StrongHash.newDigest();
   private CRC32C file = new CRC32C();
   private long earlierFiles;
+  private @Nullable CRC32C tableBytes;
 
   Fingerprint(RequestFingerprint request, ReadOptions options, @Nullable Replacement replacement) {
     String settings = (replacement != null) + " " + new TreeMap<>(options.toParameters());
@@ -67,7 +68,9 @@ final class Fingerprint {
   InputStream addingTable(Datasets.File table) {
     add(content, " renamed ");
     addToDigest(" renamed ");
-    return new CheckedInputStream(new DigestInputStream(table.bytes(), sha256), content);
+    tableBytes = new CRC32C();
+    return new CheckedInputStream(
+        new CheckedInputStream(new DigestInputStream(table.bytes(), sha256), content), tableBytes);
   }
 
   /** A checksum of the files' bytes alone, which is the same in any order of files. */
@@ -79,9 +82,20 @@ final class Fingerprint {
     return BatchFingerprint.of((int) content.getValue(), (int) rest.getValue());
   }
 
-  /** Half of the content's SHA-256. It can be taken only once. */
+  /** Half of the content's SHA-256, and then any {@link WithTable}. It can be taken only once. */
   String digest() {
-    return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(sha256.digest(), 16));
+    String half =
+        Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(sha256.digest(), 16));
+    return tableBytes == null ? half : half + "." + tableBytes.getValue() + "." + ofBytes();
+  }
+
+  /** The checksums of an upload's table of renamed records and of its files, without options. */
+  record WithTable(String table, String files) {
+    /** Null for the digest of an upload without a table. */
+    static @Nullable WithTable of(String digest) {
+      String[] parts = digest.split("\\.", -1);
+      return parts.length < 3 ? null : new WithTable(parts[1], parts[2]);
+    }
   }
 
   /** Returns the receipt, unless it confirms some other upload. */

@@ -23,7 +23,7 @@ import org.evenmatch.io.FormerIds;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RenamingChange;
 import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.batch.IsLatestDump;
+import org.evenmatch.metadata.batch.LatestDumpDigest;
 import org.evenmatch.metadata.batch.OverriddenIds;
 import org.evenmatch.metadata.batch.UndoableRenamings;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +84,22 @@ final class Renamer {
       return null;
     }
     RenamedSource source = open(staged, Objects.requireNonNull(before));
-    if (!repeatsDump(staged)) {
-      source.rename(table);
+    Fingerprint.WithTable own = Fingerprint.WithTable.of(Objects.requireNonNull(staged.digest()));
+    Fingerprint.WithTable latest = replacedDump(staged);
+    // A dump that comes again must not swap its ids back, however it is read.
+    if (latest != null && latest.equals(own)) {
+      return source;
+    }
+    source.rename(table);
+    if (latest != null
+        && own != null
+        && latest.table().equals(own.table())
+        && !source.steps().isEmpty()) {
+      throw Failure.badInput(
+          ("the latest dump of %s came with this table, which would now rename records again."
+                  + " Nothing was changed. Load a mended dump without --renamed;"
+                  + " to rename again, first load the table without --replace")
+              .formatted(staged.batch().source()));
     }
     return source;
   }
@@ -174,14 +188,13 @@ final class Renamer {
     return new RenamingChange(steps, ids, named.position(), ends);
   }
 
-  /** A dump that comes again must not swap its ids back. */
-  private boolean repeatsDump(StagedBatch staged) {
+  /** Null unless the batch replaces a dump that came with a table. */
+  private Fingerprint.@Nullable WithTable replacedDump(StagedBatch staged) {
     String source = staged.batch().source();
-    return source != null
-        && staged.batch().replaces()
-        && metadata.query(
-            new IsLatestDump(
-                staged.upload().dataset(), source, Objects.requireNonNull(staged.digest())));
+    return source == null || !staged.batch().replaces()
+        ? null
+        : Fingerprint.WithTable.of(
+            metadata.query(new LatestDumpDigest(staged.upload().dataset(), source)));
   }
 
   private RenamedSource open(StagedBatch staged, Snapshot before) {

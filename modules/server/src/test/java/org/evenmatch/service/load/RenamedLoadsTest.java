@@ -126,6 +126,33 @@ class RenamedLoadsTest extends DatasetsFixture {
   }
 
   @Test
+  void aDumpThatIsReadInAnotherWaySwapsNothingBack() throws IOException {
+    dump("1,a\n2,b\n", null);
+    dump("2,a\n1,b\n", "1,2\n2,1\n");
+    List<Datasets.File> same =
+        List.of(file("t.csv", "old_id,new_id\n1,2\n2,1\n"), file("a.csv", "id,v\n2,a\n1,b\n"));
+    ReadOptions other = ReadOptions.fromParameters(Map.of("source", "s", "encoding", "utf-8")::get);
+    assertThat(
+            datasets
+                .load("d", caller("k"), other, Replacement.DEFAULT, true, same.iterator(), null)
+                .renamed())
+        .isZero();
+  }
+
+  @Test
+  void anotherDumpWithTheSameTableIsRefusedIfItWouldRenameAgain() throws IOException {
+    dump("1,a\n2,b\n", null);
+    dump("2,a\n1,b\n", "1,2\n2,1\n");
+    assertThatThrownBy(() -> dump("2,a\n1,mended\n", "1,2\n2,1\n"))
+        .hasMessageContaining("came with this table");
+    assertThat(current()).isEqualTo(Map.of("s:2", "a", "s:1", "b"));
+    assertThat(send(datasets, "k", null, "", "1,2\n2,1\n").renamed()).isEqualTo(2);
+
+    dump(rows("n", 1, 3), table(1, 3));
+    assertThat(dump(rows("n", 1, 4), table(1, 3)).renamed()).isZero();
+  }
+
+  @Test
   void titlesThatShareAShortHashDiffer() throws IOException {
     marc(book("b1", "Map 1p"));
     assertThat(marc(book("991", "Map 32", "035   $a(OCoLC)b1")).removed()).isOne();
