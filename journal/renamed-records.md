@@ -36,6 +36,12 @@ Loading a dump again is how a user settles an unconfirmed load. A swap that appl
 so the source's latest dump with the same table renames nothing. The upload's digest was first kept in the log of renamings, where it was seen only while an undo
 could reach it. So the swap came back after one small load, and also if the table had found no record the first time. The dump's own entry has that digest, and a merge now keeps it.
 
+That digest covered the options for reading, so `--encoding` swapped the ids back. It now ends in checksums of the table and of the files alone. Other files with the same table may be a mended dump or a second swap.
+Applying the table would be wrong for the first, and skipping it for the second, so the load is refused if the table would rename anything.
+
+An undo may give an id back while decisions name the new record that had it. Refusing would make the user forget good decisions. A hidden flag would have to be heeded by the graph, by every job and by the table of `overrides`.
+So those decisions get an id with the suffix ` (undone)`, and rest like any on an absent record.
+
 One pinned snapshot keeps all later tables, where it keeps only one set of batches. So tables count against a library's share of the disks, even those of dumps.
 
 ## The 035

@@ -23,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class RenamingModel {
   private record Renamed(Map<String, String> table, Map<String, String> recordsBefore) {}
 
+  private static final String UNDONE = " (undone)";
+
   private final PlayedDataset dataset;
 
   /** The sources whose latest batches renamed records. */
@@ -99,7 +101,11 @@ final class RenamingModel {
                 renamed.remove(brought);
               });
       assertThat(kept).as("the records that the load did not bring").isEqualTo(renamed);
-      checkDecisions(decisions, table);
+      Map<String, String> named = new HashMap<>(table);
+      table.keySet().stream()
+          .filter(id -> !table.containsValue(id))
+          .forEach(freed -> named.put(freed + UNDONE, freed));
+      checkDecisions(decisions, named);
       follow(table);
       undoable.put(source, new Renamed(table, before));
     };
@@ -110,17 +116,21 @@ final class RenamingModel {
     Map<String, String> back = new HashMap<>();
     latest.table.forEach((id, next) -> back.put(next, id));
     List<List<String>> decisions = decisions();
-    // A decision on an id that no renamed record has now may stand against one that comes back.
+    Map<String, String> named = new HashMap<>(back);
+    records(source).keySet().stream()
+        .filter(back::containsValue)
+        .forEach(id -> named.putIfAbsent(id, id + UNDONE));
+    // A decision on an id that no record has now may stand against one that comes back.
     Set<String> unsure = new HashSet<>(back.values());
     unsure.removeIf(
-        id -> back.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
+        id -> named.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
     return answer -> {
       if (answer.isEmpty()) {
         assertThat(unsure).as("the cause of a refused undo").isNotEmpty();
         return;
       }
       assertThat(records(source)).as("the records after an undo").isEqualTo(latest.recordsBefore);
-      checkDecisions(decisions, back);
+      checkDecisions(decisions, named);
       follow(back);
       undoable.remove(source);
     };

@@ -206,6 +206,17 @@ public final class Overrides {
   }
 
   private void requireLiveInRange(String dataset, List<String> ids) {
+    Set<String> live = liveIds(metadata, files, dataset, ids);
+    for (String id : ids) {
+      if (!live.contains(id)) {
+        throw Failure.badInput(dataset + " has no live record " + id);
+      }
+    }
+  }
+
+  /** Which of one or more ids are live now. It reads the batches of their whole range. */
+  static Set<String> liveIds(
+      Metadata metadata, FileSource files, String dataset, List<String> ids) {
     IdRange range =
         ids.stream()
             .map(id -> IdRange.of(id.getBytes(StandardCharsets.UTF_8)))
@@ -213,22 +224,15 @@ public final class Overrides {
             .orElseThrow();
     CurrentBatches query = new CurrentBatches(dataset, null, range, Integer.MAX_VALUE);
     CurrentBatches.Answer before = metadata.query(query);
-    Set<String> live;
     try {
-      live =
-          RecordLookup.liveIds(
-              FileWork.Runner.here(files), Objects.requireNonNull(before.batches()), ids);
+      return RecordLookup.liveIds(
+          FileWork.Runner.here(files), Objects.requireNonNull(before.batches()), ids);
     } catch (Failure failure) {
       CurrentBatches.Answer now = metadata.query(query);
       // Nothing pins the batches, so a file may have gone with its batch.
       throw BatchCounter.fileNames(now).equals(BatchCounter.fileNames(before))
           ? failure
           : Failure.notNow("the data set changed while it was read");
-    }
-    for (String id : ids) {
-      if (!live.contains(id)) {
-        throw Failure.badInput(dataset + " has no live record " + id);
-      }
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Renamer {
   /** If more records that ended files get new ids, any record counts as one until the next dump. */
   private static final int MOST_ENDS = 1000;
+
+  /** Decisions name a record so after an undo has removed it, and given its id back to another. */
+  private static final String UNDONE = " (undone)";
 
   private final Metadata metadata;
   private final Datasets.Storage storage;
@@ -150,17 +154,27 @@ final class Renamer {
     Function<FileRef, FileRef> located =
         live.apply(source.steps().stream().flatMap(step -> step.files().stream()));
     List<Long> ends = staged.batch().replaces() ? List.of() : source.newEnds();
-    return change(
-        staged.upload().dataset(),
-        source.steps().stream().map(step -> step.withFiles(located)).toList(),
-        ends.size() > MOST_ENDS ? null : ends);
+    List<Renaming> steps = source.steps().stream().map(step -> step.withFiles(located)).toList();
+    OverriddenIds.Answer named = overridden(staged.upload().dataset(), steps);
+    Map<String, String> ids = newIds(steps, named.ids());
+    // The decisions that an undo set aside get their id back once a record has freed it.
+    List<String> aside =
+        named.ids().stream()
+            .filter(id -> id.endsWith(UNDONE))
+            .map(id -> id.substring(0, id.length() - UNDONE.length()))
+            .toList();
+    Set<String> taken = taken(steps, aside);
+    Renaming.follow(steps, aside, storage.files()).keySet().stream()
+        .filter(id -> !taken.contains(id))
+        .forEach(id -> ids.put(id + UNDONE, id));
+    return new RenamingChange(steps, ids, named.position(), ends.size() > MOST_ENDS ? null : ends);
   }
 
   /** The same for an undo. */
   @Nullable RenamingChange undoing(String dataset, String source) {
     List<Renaming> steps = inverses(dataset, source);
     try {
-      return steps.isEmpty() ? null : change(dataset, steps, List.of());
+      return steps.isEmpty() ? null : undoing(dataset, steps);
     } catch (Failure failure) {
       // Nothing pins the tables, so a later batch may have freed them.
       throw inverses(dataset, source).equals(steps)
@@ -176,16 +190,34 @@ final class Renamer {
         .reversed();
   }
 
-  private RenamingChange change(String dataset, List<Renaming> steps, @Nullable List<Long> ends) {
-    OverriddenIds.Answer named =
-        metadata.query(new OverriddenIds(dataset, steps.getFirst().source()));
-    Map<String, String> ids = Renaming.follow(steps, named.ids(), storage.files());
-    Renaming.follow(
-            steps.reversed().stream().map(Renaming::inverse).toList(),
-            named.ids().stream().filter(id -> !ids.containsKey(id)).toList(),
-            storage.files())
-        .forEach((resting, _) -> ids.put(resting, resting));
-    return new RenamingChange(steps, ids, named.position(), ends);
+  private RenamingChange undoing(String dataset, List<Renaming> steps) {
+    OverriddenIds.Answer named = overridden(dataset, steps);
+    Map<String, String> ids = newIds(steps, named.ids());
+    List<String> givenBack = ids.keySet().stream().filter(id -> id.equals(ids.get(id))).toList();
+    if (!givenBack.isEmpty()) {
+      Overrides.liveIds(metadata, storage.files(), dataset, givenBack)
+          .forEach(id -> ids.put(id, id + UNDONE));
+    }
+    return new RenamingChange(steps, ids, named.position(), List.of());
+  }
+
+  private OverriddenIds.Answer overridden(String dataset, List<Renaming> steps) {
+    return metadata.query(new OverriddenIds(dataset, steps.getFirst().source()));
+  }
+
+  /** An id that only gets a record is there under itself. */
+  private Map<String, String> newIds(List<Renaming> steps, List<String> named) {
+    Map<String, String> ids = Renaming.follow(steps, named, storage.files());
+    taken(steps, named.stream().filter(id -> !ids.containsKey(id)).toList())
+        .forEach(resting -> ids.put(resting, resting));
+    return ids;
+  }
+
+  /** Those of some ids that renamings give to a record. */
+  private Set<String> taken(List<Renaming> steps, List<String> ids) {
+    return Renaming.follow(
+            steps.reversed().stream().map(Renaming::inverse).toList(), ids, storage.files())
+        .keySet();
   }
 
   /** Null unless the batch replaces a dump that came with a table. */

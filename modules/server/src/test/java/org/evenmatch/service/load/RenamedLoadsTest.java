@@ -171,6 +171,23 @@ class RenamedLoadsTest extends DatasetsFixture {
   }
 
   @Test
+  void aDecisionOnANewRecordRestsWhileAnUndoGivesItsIdBack() throws IOException {
+    dump("1,ulysses\n9,other\n", null);
+    dump("1,emma\n2,ulysses\n9,other\n", "1,2\n");
+    decide("s:1", "s:9");
+    decide("s:1", "s:2");
+    for (int again = 0; again < 2; again++) {
+      datasets.undo("d", "s", caller("undo" + again));
+      assertThat(decisions(null)).containsExactly("s:1 (undone) s:9", "s:1 (undone) s:1");
+      dump("1,emma\n2,ulysses\n9,other\n", "1,2\n");
+      assertThat(decisions(null)).containsExactly("s:1 s:9", "s:1 s:2");
+    }
+    datasets.undo("d", "s", caller("last"));
+    dump("9,ulysses\n1,other\n", "1,9\n9,1\n");
+    assertThat(decisions(null)).containsExactly("s:1 (undone) s:1", "s:1 (undone) s:9");
+  }
+
+  @Test
   void aCutDumpHoldsTheRestUnderTheirNewIds() throws IOException {
     dump(rows("", 0, 100), null);
     assertThat(dump(rows("n", 0, 95), table(0, 100)).held()).isEqualTo(5);
