@@ -26,6 +26,9 @@ Entries:
 [checkpoint-stays-on-removed-node](../checkpoint-stays-on-removed-node.md),
 [commit-leaves-input-short](../commit-leaves-input-short.md),
 [dead-disk-is-never-healed](../dead-disk-is-never-healed.md),
+[failed-reads-count-as-lost-files](../failed-reads-count-as-lost-files.md),
+[job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md),
+[remove-leaves-files-in-one-zone](../remove-leaves-files-in-one-zone.md),
 [files-stay-in-two-zones](../files-stay-in-two-zones.md),
 [leader-with-stalled-disk-stops-cluster](../leader-with-stalled-disk-stops-cluster.md),
 [stalled-leader-waits-for-an-election](../stalled-leader-waits-for-an-election.md),
@@ -33,4 +36,9 @@ Entries:
 [new-holders-count-as-lost](../new-holders-count-as-lost.md),
 [scrubber-reads-the-cache](../scrubber-reads-the-cache.md),
 [swapped-addresses-fail-a-job](../swapped-addresses-fail-a-job.md),
-[unmounted-disks-fail-a-job](../unmounted-disks-fail-a-job.md).
+[unmounted-disks-fail-a-job](../unmounted-disks-fail-a-job.md),
+[damaged-leader-log-strands-a-voter](../damaged-leader-log-strands-a-voter.md),
+[failed-read-counts-as-a-damaged-log](../failed-read-counts-as-a-damaged-log.md),
+[failed-sync-of-a-full-segment](../failed-sync-of-a-full-segment.md),
+[flipped-bit-in-an-upload-is-confirmed](../flipped-bit-in-an-upload-is-confirmed.md),
+[read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md).
