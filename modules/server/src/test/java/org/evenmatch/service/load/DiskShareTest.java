@@ -235,8 +235,10 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   private void swapByDump(String value) throws IOException {
+    // The last row finds no record, and makes it another table than the last dump's.
+    String table = "old_id,new_id\n1,2\n2,1\n" + value + ",unused\n";
     List<Datasets.File> files =
-        List.of(file("t.csv", "old_id,new_id\n1,2\n2,1\n"), file("a.csv", "id,v\n1,a\n2," + value));
+        List.of(file("t.csv", table), file("a.csv", "id,v\n1,a\n2," + value));
     datasets.load("d", library(), LIB, Replacement.DEFAULT, true, files.iterator(), null);
   }
 
