@@ -45,6 +45,11 @@ public record RenamedIds(LayeredTable table) implements FileList {
       ByteReader in = value.reader();
       return new Step(in.readVar(), ByteSlice.read(in));
     }
+
+    /** Where it takes the record with an id. */
+    ByteSlice from(ByteSlice id) {
+      return next.isEmpty() ? displaced(id, issue) : next;
+    }
   }
 
   /** The row of an id that became {@code next}, or for an empty one {@link #displaced}. */
@@ -101,13 +106,29 @@ public record RenamedIds(LayeredTable table) implements FileList {
               Step step = Step.of(row.value());
               if (step.issue == issue) {
                 earlier.remove(row.key(), row.key());
-                ByteSlice next = step.next.isEmpty() ? displaced(row.key(), issue) : step.next;
+                ByteSlice next = step.from(row.key());
                 if (ids.contains(next)) {
                   earlier.put(ByteSlice.of(next.toArray()), ByteSlice.of(row.key().toArray()));
                 }
               }
             });
     return earlier;
+  }
+
+  /** The ids that the records with some ids have after the publication of an issue. */
+  public Map<ByteSlice, ByteSlice> after(FileSource files, long issue, Set<ByteSlice> ids) {
+    Map<ByteSlice, ByteSlice> later = new HashMap<>();
+    ids.forEach(id -> later.put(id, id));
+    table
+        .probe(files, ids.stream().mapToLong(ByteSlice::hash).sorted().distinct().toArray())
+        .forEach(
+            row -> {
+              Step step = Step.of(row.value());
+              if (step.issue == issue) {
+                later.replace(row.key(), ByteSlice.of(step.from(row.key()).toArray()));
+              }
+            });
+    return later;
   }
 
   /** The ids of the record that had one in the publication of an issue, up to its latest. */
@@ -117,7 +138,7 @@ public record RenamedIds(LayeredTable table) implements FileList {
     long from = 0;
     for (Step step; (step = stepAfter(files, current, Math.max(issue, from))) != null; ) {
       names.add(new Name(current, from, step.issue));
-      current = step.next.isEmpty() ? displaced(current, step.issue) : step.next;
+      current = step.from(current);
       from = step.issue;
     }
     names.add(new Name(current, from, Long.MAX_VALUE));

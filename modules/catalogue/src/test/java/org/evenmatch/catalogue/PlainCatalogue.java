@@ -105,7 +105,11 @@ final class PlainCatalogue {
   }
 
   void revert() {
-    State before = states.get(states.size() - 2);
+    revertTo(states.size() - 2);
+  }
+
+  void revertTo(int number) {
+    State before = states.get(number);
     add(before.entityOf, before.contents, before.departures, before.names);
   }
 

@@ -15,12 +15,14 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.table.HashSpan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dcatalogue.seeds=N} plays more histories. */
 class RenamedRecordsTest {
@@ -34,6 +36,7 @@ class RenamedRecordsTest {
   private final List<String> removed = new ArrayList<>();
   private final List<String> left = new ArrayList<>();
   private int numbers;
+  private boolean goesFarBack;
 
   static IntStream seeds() {
     return LastingIdsTest.seeds();
@@ -42,13 +45,28 @@ class RenamedRecordsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aHistoryGivesWhatThePlainRulesDoForRecordsThatKeepTheirIds(int seed) {
+    play(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneThatGoesBackToAnyPublication(int seed) {
+    goesFarBack = true;
+    play(seed);
+  }
+
+  private void play(int seed) {
     Random random = new Random(seed * 7919L);
     TestCatalogue real = new TestCatalogue(scratch, seed % 2 == 0 ? 2 << 10 : 64 << 20);
     boolean reverts = seed % 3 != 0;
     Map<Integer, LastingId> ids = new HashMap<>();
     List<Map<String, LastingId>> tables = new ArrayList<>();
     for (int night = 0; night < 12; night++) {
-      if (reverts && night > 1 && random.nextInt(4) == 0) {
+      if (goesFarBack && night > 2 && random.nextBoolean()) {
+        int number = 1 + random.nextInt(night - 1);
+        real.revertTo(number);
+        plain.revertTo(number);
+      } else if (reverts && night > 1 && random.nextInt(4) == 0) {
         real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
         plain.revert();
       } else {
@@ -63,6 +81,9 @@ class RenamedRecordsTest {
       }
       tables.add(checkEntities(real, ids));
       checkChanges(real, tables);
+      if (!goesFarBack) {
+        checkChurn(real);
+      }
     }
   }
 
@@ -99,7 +120,7 @@ class RenamedRecordsTest {
     String last = records.get(chain.getLast());
     boolean published =
         plain.states.reversed().stream()
-            .limit(2)
+            .limit(goesFarBack ? plain.states.size() - 1 : 2)
             .allMatch(state -> state.entityOf().containsKey(last));
     int kind = random.nextInt(3);
     String end =
@@ -142,6 +163,12 @@ class RenamedRecordsTest {
     assertThat(ids.values()).doesNotHaveDuplicates();
     ids.forEach(
         (number, id) -> {
+          // The plain rules do not tell what several reverts leave of an id without members.
+          if (goesFarBack
+              && state.lastMembers().get(number).stream()
+                  .noneMatch(state.entityOf()::containsKey)) {
+            return;
+          }
           Optional<LastingId> found = published.entity(id).map(PublishedEntities.Entity::id);
           Optional<LastingId> plainly = Optional.ofNullable(state.resolve(number)).map(ids::get);
           assertThat(found).as("where %s leads", id).isEqualTo(plainly);
@@ -154,13 +181,17 @@ class RenamedRecordsTest {
                 assertThat(published.entity(ids.get(number)).orElseThrow().members())
                     .map(Object::toString)
                     .isEqualTo(state.members(number).stream().map(state::name).toList()));
+    return table;
+  }
+
+  private void checkChurn(TestCatalogue real) {
+    PlainCatalogue.State state = plain.states.getLast();
     Map<String, Integer> before = plain.states.get(plain.states.size() - 2).entityOf();
     assertThat(real.catalogue.latest().counts().churn())
         .isEqualTo(
             before.keySet().stream()
                 .filter(record -> !before.get(record).equals(state.entityOf().get(record)))
                 .count());
-    return table;
   }
 
   private static void checkChanges(TestCatalogue real, List<Map<String, LastingId>> tables) {
@@ -190,6 +221,76 @@ class RenamedRecordsTest {
     assertThat(real.latest().entity(reverted).map(PublishedEntities.Entity::id))
         .as("the successor")
         .isEqualTo(real.latest().entityOf("a:1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetiredIdKeepsItsSuccessorAfterGoingBackOverARenamingAndForward(boolean publishes) {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load("a", List.of(TestCatalogue.row("a:1", 1, 0), TestCatalogue.row("a:2", 1, 0)));
+    real.publish(100);
+    real.rename("a", Map.of("a:2", "a:3"));
+    real.publish(100);
+    real.load("a", List.of(TestCatalogue.row("a:3", 2, 0)));
+    real.publish(100);
+    LastingId retired = real.latest().entityOf("a:3").orElseThrow();
+    real.revertTo(1);
+    if (publishes) {
+      real.publish(100);
+    }
+    real.revertTo(2);
+
+    assertThat(real.latest().entity(retired).map(PublishedEntities.Entity::id))
+        .isEqualTo(real.latest().entityOf("a:3"));
+  }
+
+  @Test
+  void anIdThatARevertRetiresAgainFollowsASwapOnlyOnce() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load(
+        "a", IntStream.range(1, 5).mapToObj(i -> TestCatalogue.row("a:" + i, i % 3, 0)).toList());
+    real.publish(100);
+    LastingId retired = real.latest().entityOf("a:2").orElseThrow();
+    real.rename("a", Map.of("a:2", "a:3", "a:3", "a:2"));
+    real.publish(100);
+    real.load("a", List.of(TestCatalogue.row("a:3", 1, 0)));
+    real.publish(100);
+    real.revertTo(2);
+    real.revertTo(3);
+
+    assertThat(real.latest().entity(retired).map(PublishedEntities.Entity::id))
+        .isEqualTo(real.latest().entityOf("a:1"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a revert may lose track of a record that was renamed twice while unpublished",
+      failsAt = "successors")
+  void aRevertFollowsARecordThatWasRenamedTwiceWhileUnpublished() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load("a", List.of(TestCatalogue.row("a:first", 99, 0)));
+    real.publish(100);
+    real.load(
+        "a", IntStream.range(0, 20).mapToObj(i -> TestCatalogue.row("a:x" + i, i, 0)).toList());
+    real.publish(100);
+    real.revertTo(1);
+    for (List<String> step : List.of(List.of("a:x", "a:y"), List.of("a:y", "a:z"))) {
+      real.rename(
+          "a",
+          IntStream.range(0, 20)
+              .boxed()
+              .collect(Collectors.toMap(i -> step.getFirst() + i, i -> step.getLast() + i)));
+    }
+    real.publish(100);
+    List<LastingId> retired =
+        IntStream.range(0, 20)
+            .mapToObj(i -> real.latest().entityOf("a:z" + i).orElseThrow())
+            .toList();
+    real.revertTo(2);
+
+    assertThat(retired.stream().filter(id -> real.latest().entity(id).isPresent()))
+        .as("successors")
+        .hasSize(20);
   }
 
   @Test

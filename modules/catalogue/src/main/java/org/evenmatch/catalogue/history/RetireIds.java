@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -27,7 +29,6 @@ import org.evenmatch.table.SortedTableWriter;
 import org.evenmatch.table.TableLayout;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one shard of the ids that were changed since an earlier edition, and retires those that are
@@ -56,9 +57,7 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
     FileSource files = context.files();
     PublishedEntities now = PublishedEntities.open(files, latest);
     PublishedEntities then = PublishedEntities.open(files, earlier);
-    long known =
-        Objects.requireNonNullElse(then.renamedIds().issues(files).floor(Long.MAX_VALUE), 0L);
-    NavigableSet<Long> renamings = now.renamedIds().issues(files).tailSet(known, false);
+    Renamings renamings = new Renamings(now.renamedIds(), then.renamedIds(), files);
     SortedTableWriter changed = new SortedTableWriter(context, TableLayout.PLAIN.forLayer());
     SortedTableWriter withdrawals =
         new SortedTableWriter(context, then.entities().format().forLayer());
@@ -82,9 +81,10 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
                     .forEach(row -> gone.remove(row.key()));
                 probe(now, gone, files)
                     .filter(row -> gone.contains(row.key()))
-                    .forEach(row -> retire(row, renamings.isEmpty() ? null : renamed, rows));
+                    .forEach(row -> retire(row, renamings, renamed, rows));
               });
-      unrename(renamed, renamings, now.renamedIds(), files)
+      renamings
+          .translate(renamed)
           .forEach(member -> rows.add(EntityEntries.withdrawn(member.entity, member.id)));
       rows.sorted().distinct().forEach(withdrawals::add);
     }
@@ -100,16 +100,17 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
     return edition.entities().probe(files, hashes).stream();
   }
 
-  /** With renamings in between, the members go to {@code renamed} first. */
-  private static void retire(KeyedRow row, @Nullable List<Member> renamed, RowSorter rows) {
+  /** A member that may need another id goes to {@code renamed} first. */
+  private static void retire(
+      KeyedRow row, Renamings renamings, List<Member> renamed, RowSorter rows) {
     LastingId id = LastingId.ofKey(row.key());
     if (EntityEntries.isMember(row.value())) {
-      if (renamed == null) {
-        rows.add(EntityEntries.withdrawn(id, row.value()));
-      } else {
+      if (renamings.differ() || renamings.own.higher(id.issue()) != null) {
         renamed.add(new Member(id, ByteSlice.of(row.value().toArray()), Long.MAX_VALUE));
+      } else {
+        rows.add(EntityEntries.withdrawn(id, row.value()));
       }
-    } else if (renamed != null && EntityEntries.isFormer(row.value())) {
+    } else if (renamings.differ() && EntityEntries.isFormer(row.value())) {
       EntityEntries.Former former = EntityEntries.Former.of(id, row.value());
       renamed.add(new Member(id, ByteSlice.of(former.record().toArray()), former.issue()));
     } else {
@@ -117,22 +118,66 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
     }
   }
 
-  /** The members under the ids that they had before some renamings. */
-  private static List<Member> unrename(
-      List<Member> members, NavigableSet<Long> issues, RenamedIds table, FileSource files) {
-    List<Member> current = members;
-    for (long issue : issues.descendingSet()) {
-      Map<ByteSlice, ByteSlice> before =
-          table.before(files, issue, current.stream().map(Member::id).collect(Collectors.toSet()));
-      List<Member> earlier = new ArrayList<>();
-      for (Member member : current) {
-        ByteSlice id = member.issue < issue ? member.id : before.get(member.id);
-        if (id != null) {
-          earlier.add(new Member(member.entity, id, member.issue));
+  /**
+   * Those of the latest edition and of the target, with their issues. They begin alike, and after
+   * earlier reverts each may go on with some that the other lacks.
+   */
+  private record Renamings(
+      RenamedIds latest,
+      RenamedIds target,
+      NavigableSet<Long> own,
+      NavigableSet<Long> wanted,
+      FileSource files) {
+    Renamings(RenamedIds latest, RenamedIds target, FileSource files) {
+      this(latest, target, latest.issues(files), target.issues(files), files);
+    }
+
+    boolean differ() {
+      return !own.equals(wanted);
+    }
+
+    /**
+     * The members under the ids that the target's renamings up to their entities' issues give them.
+     * A look-up of a withdrawn member follows only the later ones.
+     */
+    List<Member> translate(List<Member> members) {
+      List<Member> current = members;
+      for (long issue : own.descendingSet()) {
+        boolean shared = wanted.contains(issue);
+        current =
+            move(
+                current,
+                member -> issue <= member.issue && (!shared || issue > member.entity.issue()),
+                ids -> latest.before(files, issue, ids));
+      }
+      for (long issue : wanted) {
+        if (!own.contains(issue)) {
+          current =
+              move(
+                  current,
+                  member -> issue <= member.entity.issue(),
+                  ids -> target.after(files, issue, ids));
         }
       }
-      current = earlier;
+      return current;
     }
-    return current;
+
+    /** Gives some members other ids, and leaves out those of them that get none. */
+    private static List<Member> move(
+        List<Member> members,
+        Predicate<Member> which,
+        Function<Set<ByteSlice>, Map<ByteSlice, ByteSlice>> step) {
+      Set<ByteSlice> ids =
+          members.stream().filter(which).map(Member::id).collect(Collectors.toSet());
+      Map<ByteSlice, ByteSlice> others = ids.isEmpty() ? Map.of() : step.apply(ids);
+      List<Member> moved = new ArrayList<>();
+      for (Member member : members) {
+        ByteSlice id = which.test(member) ? others.get(member.id) : member.id;
+        if (id != null) {
+          moved.add(new Member(member.entity, id, member.issue));
+        }
+      }
+      return moved;
+    }
   }
 }
