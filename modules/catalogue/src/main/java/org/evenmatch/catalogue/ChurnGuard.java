@@ -2,13 +2,17 @@ package org.evenmatch.catalogue;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
 import org.evenmatch.table.HashSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ public final class ChurnGuard {
   private static final long FREE_CHURN = 1_000;
 
   private static final int SOURCES_NAMED = 5;
+  private static final int FOLLOWED_AT_ONCE = 32_768;
 
   /** The churn between two publications, as it was last counted record by record. */
   private record Counted(PublicationInfo base, PublicationInfo until, long churn) {}
@@ -62,7 +67,6 @@ public final class ChurnGuard {
     } else {
       sources.putAll(count(next, base.number(), latest.number(), files));
     }
-    // The changes list a renamed record as removed, and the counts do not.
     long churn = Math.min(latest.since(base).churn(), sum(sources));
     if (churn > allowed) {
       throw refusal(churn, base, base.equals(before), sources);
@@ -87,25 +91,45 @@ public final class ChurnGuard {
         sum, counted.churn + base.since(counted.base).sum() + latest.since(counted.until).churn());
   }
 
+  /** The changes list a renamed record as removed, so each is sought under its latest id. */
   private static Map<String, Long> count(Catalogue next, long since, long until, FileSource files) {
+    PublishedEntities latest = PublishedEntities.open(files, next.editions().getFirst());
+    NavigableSet<Long> renamings = latest.renamedIds().issues(files);
+    // The edition before a renaming stays whole, so the next whole one has had the same.
+    Catalogue.Kept earlier = Objects.requireNonNull(next.whole().ceilingEntry(since)).getValue();
+    renamings.removeAll(PublishedEntities.open(files, earlier).renamedIds().issues(files));
     Map<String, Long> sources = new TreeMap<>();
+    Map<ByteSlice, LastingId> left = new HashMap<>();
+    Runnable settle =
+        () -> {
+          latest.dropKept(left, renamings);
+          left.keySet().forEach(id -> add(sources, id.toString()));
+          left.clear();
+        };
     PublishedChanges.between(files, next, since, until)
         .forEach(
             files,
             HashSpan.ALL,
             change -> {
               if (change.before() != null && change.entityDiffers()) {
-                String id = change.id().toString();
-                sources.merge(id.substring(0, Math.max(0, id.indexOf(':'))), 1L, Long::sum);
-                // Ids without a source may have colons too.
-                if (sources.size() > 100_000) {
-                  long all = sum(sources);
-                  sources.clear();
-                  sources.put("", all);
+                left.put(ByteSlice.of(change.id().toArray()), change.before());
+                if (left.size() == FOLLOWED_AT_ONCE) {
+                  settle.run();
                 }
               }
             });
+    settle.run();
     return sources;
+  }
+
+  private static void add(Map<String, Long> sources, String id) {
+    sources.merge(id.substring(0, Math.max(0, id.indexOf(':'))), 1L, Long::sum);
+    // Ids without a source may have colons too.
+    if (sources.size() > 100_000) {
+      long all = sum(sources);
+      sources.clear();
+      sources.put("", all);
+    }
   }
 
   private static long sum(Map<String, Long> sources) {

@@ -2,6 +2,7 @@ package org.evenmatch.catalogue;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
@@ -214,6 +216,34 @@ public final class PublishedEntities {
 
   public Optional<LastingId> entityOf(String recordId) {
     return entryOf(ByteSlice.of(recordId)).map(RecordEntry::entity);
+  }
+
+  /**
+   * Takes the records out of a map that some renamings have given another id, under which they
+   * still have the same entity.
+   *
+   * @param earlier ids and entities from before those renamings
+   * @param issues those of the renamings
+   */
+  void dropKept(Map<ByteSlice, LastingId> earlier, SortedSet<Long> issues) {
+    Map<ByteSlice, ByteSlice> now = new HashMap<>();
+    earlier.keySet().forEach(id -> now.put(id, id));
+    for (long issue : issues) {
+      Map<ByteSlice, ByteSlice> next =
+          renamedIds().after(files, issue, new HashSet<>(now.values()));
+      now.replaceAll((_, id) -> Objects.requireNonNull(next.get(id)));
+    }
+    now.entrySet().removeIf(each -> each.getKey().equals(each.getValue()));
+    if (now.isEmpty()) {
+      return;
+    }
+    Map<ByteSlice, LastingId> entities = new HashMap<>();
+    records()
+        .probe(
+            files, now.values().stream().mapToLong(ByteSlice::hash).sorted().distinct().toArray())
+        .forEach(
+            row -> entities.put(ByteSlice.of(row.key().toArray()), RecordEntry.of(row).entity()));
+    now.forEach((id, latest) -> earlier.remove(id, entities.get(latest)));
   }
 
   /** The entity of an id as it is written, or its successor. */

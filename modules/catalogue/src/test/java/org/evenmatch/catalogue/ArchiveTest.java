@@ -2,6 +2,7 @@ package org.evenmatch.catalogue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -16,11 +17,13 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.history.ArchiveFlow;
@@ -200,6 +203,67 @@ class ArchiveTest {
         .hasMessageContaining("1,200 of the 3,000 records of publication 1");
     long before = test.catalogue.history(test.files).get(8).time();
     guard.check(test.catalogue.at(before + Catalogue.DAY_MILLIS), 1L, test.files);
+  }
+
+  @Test
+  void renamedRecordsAreNoChurnBesideRecordsThatCameAndWent() {
+    BiConsumer<Integer, Integer> delete =
+        (from, to) -> {
+          test.load(
+              "a",
+              IntStream.range(from, to)
+                  .mapToObj(i -> new TestSnapshots.Row("a:" + i, null))
+                  .toList());
+          test.publish(100);
+          test.archive(SMALL);
+        };
+    List<TestSnapshots.Row> rows =
+        IntStream.range(0, 3_000).mapToObj(i -> TestCatalogue.row("a:" + i, i % 300, 0)).toList();
+    test.load("a", rows);
+    test.load(
+        "b", IntStream.range(0, 1_500).mapToObj(i -> TestCatalogue.row("b:" + i, i, 0)).toList());
+    test.publish(100);
+    for (int shift = 0; shift < 2; shift++) {
+      test.rename(
+          "b",
+          IntStream.range(shift, 1_500 + shift)
+              .boxed()
+              .collect(Collectors.toMap(i -> "b:" + i, i -> "b:" + (i + 1))));
+      test.publish(100);
+    }
+    delete.accept(0, 600);
+    test.load("a", rows.subList(0, 600));
+    test.publish(100);
+    delete.accept(0, 600);
+    ChurnGuard guard = new ChurnGuard(5);
+    guard.check(test.catalogue, 1L, test.files);
+
+    test.load("b", List.of(new TestSnapshots.Row("b:7", null)));
+    delete.accept(600, 1_200);
+    assertThatThrownBy(() -> guard.check(test.catalogue, 1L, test.files))
+        .hasMessageContaining("1,201 of the 4,500")
+        .hasMessageContaining("a (1,200), b (1).");
+  }
+
+  @Test
+  @KnownIssue(value = "a trim makes the churn guard forget the day's churn", failsAt = "refusal")
+  void churnAddsUpAcrossATrim() {
+    test.load(
+        "a", IntStream.range(0, 3_000).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
+    test.publish(100);
+    for (int from : List.of(0, 900)) {
+      test.become(test.catalogue.trimBefore(test.catalogue.lastNumber(), test.files));
+      test.load(
+          "a",
+          IntStream.range(from, from + 900)
+              .mapToObj(i -> new TestSnapshots.Row("a:" + i, null))
+              .toList());
+      test.publish(100);
+    }
+
+    assertThat(catchThrowable(() -> new ChurnGuard(5).check(test.catalogue, 1L, test.files)))
+        .as("refusal")
+        .isNotNull();
   }
 
   private long pick(Random random) {
