@@ -30,11 +30,15 @@ final class RenamingModel {
   /** The sources whose latest batches renamed records. */
   private final Map<String, Renamed> undoable = new HashMap<>();
 
-  /** The latest two publications, under the ids that their records have now. */
-  private final List<Map<String, String>> publications = new ArrayList<>();
+  /**
+   * A publication under the ids that its records have now.
+   *
+   * @param displaced its lasting ids that have lost a member, as another record took its id
+   */
+  private record Published(Map<String, String> table, Set<String> displaced) {}
 
-  /** Their lasting ids that have lost a member, as another record took its id. */
-  private final Set<String> displaced = new HashSet<>();
+  /** The latest two. */
+  private final List<Published> publications = new ArrayList<>();
 
   RenamingModel(PlayedDataset dataset) {
     this.dataset = dataset;
@@ -74,11 +78,12 @@ final class RenamingModel {
     before.forEach((id, fields) -> renamed.put(table.getOrDefault(id, id), fields));
     boolean clash = renamed.size() < before.size();
     List<List<String>> decisions = decisions();
-    Set<String> resting = new HashSet<>(table.values());
-    resting.removeIf(
-        id -> before.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
+    Map<String, String> named = new HashMap<>(table);
+    table.keySet().stream()
+        .filter(id -> !table.containsValue(id))
+        .forEach(freed -> named.put(freed + UNDONE, freed));
     return answer -> {
-      if (clash || resting.isEmpty()) {
+      if (clash || !mayContradict(decisions, named)) {
         assertThat(answer.isEmpty()).as("refused").isEqualTo(clash);
       }
       if (answer.isEmpty()) {
@@ -89,7 +94,14 @@ final class RenamingModel {
       assertThat(answer.get().get("renamed").asInt()).as("renamed").isEqualTo(table.size());
       Map<String, String> kept = records(source);
       if (step.query().containsKey("replace")) {
+        int all = renamed.size();
         renamed.keySet().retainAll(kept.keySet());
+        assertThat(all - renamed.size())
+            .as("the records that the dump removed")
+            .isEqualTo(answer.get().get("removed").asInt());
+        if (step.what().contains("cut")) {
+          assertThat(renamed).as("the records after a cut dump").hasSize(all);
+        }
       }
       step.body()
           .lines()
@@ -101,10 +113,6 @@ final class RenamingModel {
                 renamed.remove(brought);
               });
       assertThat(kept).as("the records that the load did not bring").isEqualTo(renamed);
-      Map<String, String> named = new HashMap<>(table);
-      table.keySet().stream()
-          .filter(id -> !table.containsValue(id))
-          .forEach(freed -> named.put(freed + UNDONE, freed));
       checkDecisions(decisions, named);
       follow(table);
       undoable.put(source, new Renamed(table, before));
@@ -120,13 +128,9 @@ final class RenamingModel {
     records(source).keySet().stream()
         .filter(back::containsValue)
         .forEach(id -> named.putIfAbsent(id, id + UNDONE));
-    // A decision on an id that no record has now may stand against one that comes back.
-    Set<String> unsure = new HashSet<>(back.values());
-    unsure.removeIf(
-        id -> named.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
     return answer -> {
       if (answer.isEmpty()) {
-        assertThat(unsure).as("the cause of a refused undo").isNotEmpty();
+        assertThat(mayContradict(decisions, named)).as("the cause of a refused undo").isTrue();
         return;
       }
       assertThat(records(source)).as("the records after an undo").isEqualTo(latest.recordsBefore);
@@ -134,6 +138,30 @@ final class RenamingModel {
       follow(back);
       undoable.remove(source);
     };
+  }
+
+  /** Whether a decision would name a record twice, or part records that others join. */
+  private static boolean mayContradict(List<List<String>> decisions, Map<String, String> table) {
+    Map<String, Set<String>> joined = new HashMap<>();
+    List<List<String>> parted = new ArrayList<>();
+    for (List<String> each : decisions) {
+      List<String> ids = each.stream().skip(1).map(id -> table.getOrDefault(id, id)).toList();
+      if (Set.copyOf(ids).size() < ids.size()) {
+        return true;
+      }
+      if (each.contains("apart") || each.contains("split")) {
+        parted.add(ids);
+      } else {
+        Set<String> group = new HashSet<>(ids);
+        ids.forEach(id -> group.addAll(joined.getOrDefault(id, Set.of())));
+        group.forEach(id -> joined.put(id, group));
+      }
+    }
+    return parted.stream()
+        .anyMatch(
+            ids ->
+                ids.stream().map(id -> joined.getOrDefault(id, Set.of(id))).distinct().count()
+                    < ids.size());
   }
 
   private void checkDecisions(List<List<String>> before, Map<String, String> table) {
@@ -153,28 +181,30 @@ final class RenamingModel {
   }
 
   private void follow(Map<String, String> table) {
-    for (Map<String, String> published : publications) {
+    for (Published published : publications) {
       Map<String, String> moved = new HashMap<>();
       table.forEach(
           (id, next) ->
-              Optional.ofNullable(published.remove(id))
+              Optional.ofNullable(published.table.remove(id))
                   .ifPresent(entity -> moved.put(next, entity)));
       moved.forEach(
-          (id, entity) -> Optional.ofNullable(published.put(id, entity)).ifPresent(displaced::add));
+          (id, entity) ->
+              Optional.ofNullable(published.table.put(id, entity))
+                  .ifPresent(published.displaced::add));
     }
   }
 
   /** An entity with the same records as one of the publication before has that one's id. */
   void published(Map<String, String> table) {
     if (!publications.isEmpty()) {
-      Map<Set<String>, String> old = byMembers(publications.getLast());
+      Map<Set<String>, String> old = byMembers(publications.getLast().table);
       Map<Set<String>, String> now = byMembers(table);
-      old.values().removeAll(displaced);
+      old.values().removeAll(publications.getLast().displaced);
       old.keySet().retainAll(now.keySet());
       old.forEach(
           (members, id) -> assertThat(now.get(members)).as("id of %s", members).isEqualTo(id));
     }
-    publications.add(new HashMap<>(table));
+    publications.add(new Published(new HashMap<>(table), new HashSet<>()));
     if (publications.size() > 2) {
       publications.removeFirst();
     }
