@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -23,7 +24,7 @@ import org.evenmatch.io.FormerIds;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RenamingChange;
 import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.batch.IsLatestDump;
+import org.evenmatch.metadata.batch.LatestDumpDigest;
 import org.evenmatch.metadata.batch.OverriddenIds;
 import org.evenmatch.metadata.batch.UndoableRenamings;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Renamer {
   /** If more records that ended files get new ids, any record counts as one until the next dump. */
   private static final int MOST_ENDS = 1000;
+
+  /** Decisions name a record so after an undo has removed it, and given its id back to another. */
+  private static final String UNDONE = " (undone)";
 
   private final Metadata metadata;
   private final Datasets.Storage storage;
@@ -84,8 +88,22 @@ final class Renamer {
       return null;
     }
     RenamedSource source = open(staged, Objects.requireNonNull(before));
-    if (!repeatsDump(staged)) {
-      source.rename(table);
+    Fingerprint.WithTable own = Fingerprint.WithTable.of(Objects.requireNonNull(staged.digest()));
+    Fingerprint.WithTable latest = replacedDump(staged);
+    // A dump that comes again must not swap its ids back, however it is read.
+    if (latest != null && latest.equals(own)) {
+      return source;
+    }
+    source.rename(table);
+    if (latest != null
+        && own != null
+        && latest.table().equals(own.table())
+        && !source.steps().isEmpty()) {
+      throw Failure.badInput(
+          ("the latest dump of %s came with this table, which would now rename records again."
+                  + " Nothing was changed. Load a mended dump without --renamed;"
+                  + " to rename again, first load the table without --replace")
+              .formatted(staged.batch().source()));
     }
     return source;
   }
@@ -136,17 +154,27 @@ final class Renamer {
     Function<FileRef, FileRef> located =
         live.apply(source.steps().stream().flatMap(step -> step.files().stream()));
     List<Long> ends = staged.batch().replaces() ? List.of() : source.newEnds();
-    return change(
-        staged.upload().dataset(),
-        source.steps().stream().map(step -> step.withFiles(located)).toList(),
-        ends.size() > MOST_ENDS ? null : ends);
+    List<Renaming> steps = source.steps().stream().map(step -> step.withFiles(located)).toList();
+    OverriddenIds.Answer named = overridden(staged.upload().dataset(), steps);
+    Map<String, String> ids = newIds(steps, named.ids());
+    // The decisions that an undo set aside get their id back once a record has freed it.
+    List<String> aside =
+        named.ids().stream()
+            .filter(id -> id.endsWith(UNDONE))
+            .map(id -> id.substring(0, id.length() - UNDONE.length()))
+            .toList();
+    Set<String> taken = taken(steps, aside);
+    Renaming.follow(steps, aside, storage.files()).keySet().stream()
+        .filter(id -> !taken.contains(id))
+        .forEach(id -> ids.put(id + UNDONE, id));
+    return new RenamingChange(steps, ids, named.position(), ends.size() > MOST_ENDS ? null : ends);
   }
 
   /** The same for an undo. */
   @Nullable RenamingChange undoing(String dataset, String source) {
     List<Renaming> steps = inverses(dataset, source);
     try {
-      return steps.isEmpty() ? null : change(dataset, steps, List.of());
+      return steps.isEmpty() ? null : undoing(dataset, steps);
     } catch (Failure failure) {
       // Nothing pins the tables, so a later batch may have freed them.
       throw inverses(dataset, source).equals(steps)
@@ -162,26 +190,43 @@ final class Renamer {
         .reversed();
   }
 
-  private RenamingChange change(String dataset, List<Renaming> steps, @Nullable List<Long> ends) {
-    OverriddenIds.Answer named =
-        metadata.query(new OverriddenIds(dataset, steps.getFirst().source()));
-    Map<String, String> ids = Renaming.follow(steps, named.ids(), storage.files());
-    Renaming.follow(
-            steps.reversed().stream().map(Renaming::inverse).toList(),
-            named.ids().stream().filter(id -> !ids.containsKey(id)).toList(),
-            storage.files())
-        .forEach((resting, _) -> ids.put(resting, resting));
-    return new RenamingChange(steps, ids, named.position(), ends);
+  private RenamingChange undoing(String dataset, List<Renaming> steps) {
+    OverriddenIds.Answer named = overridden(dataset, steps);
+    Map<String, String> ids = newIds(steps, named.ids());
+    List<String> givenBack = ids.keySet().stream().filter(id -> id.equals(ids.get(id))).toList();
+    if (!givenBack.isEmpty()) {
+      Overrides.liveIds(metadata, storage.files(), dataset, givenBack)
+          .forEach(id -> ids.put(id, id + UNDONE));
+    }
+    return new RenamingChange(steps, ids, named.position(), List.of());
   }
 
-  /** A dump that comes again must not swap its ids back. */
-  private boolean repeatsDump(StagedBatch staged) {
+  private OverriddenIds.Answer overridden(String dataset, List<Renaming> steps) {
+    return metadata.query(new OverriddenIds(dataset, steps.getFirst().source()));
+  }
+
+  /** An id that only gets a record is there under itself. */
+  private Map<String, String> newIds(List<Renaming> steps, List<String> named) {
+    Map<String, String> ids = Renaming.follow(steps, named, storage.files());
+    taken(steps, named.stream().filter(id -> !ids.containsKey(id)).toList())
+        .forEach(resting -> ids.put(resting, resting));
+    return ids;
+  }
+
+  /** Those of some ids that renamings give to a record. */
+  private Set<String> taken(List<Renaming> steps, List<String> ids) {
+    return Renaming.follow(
+            steps.reversed().stream().map(Renaming::inverse).toList(), ids, storage.files())
+        .keySet();
+  }
+
+  /** Null unless the batch replaces a dump that came with a table. */
+  private Fingerprint.@Nullable WithTable replacedDump(StagedBatch staged) {
     String source = staged.batch().source();
-    return source != null
-        && staged.batch().replaces()
-        && metadata.query(
-            new IsLatestDump(
-                staged.upload().dataset(), source, Objects.requireNonNull(staged.digest())));
+    return source == null || !staged.batch().replaces()
+        ? null
+        : Fingerprint.WithTable.of(
+            metadata.query(new LatestDumpDigest(staged.upload().dataset(), source)));
   }
 
   private RenamedSource open(StagedBatch staged, Snapshot before) {
