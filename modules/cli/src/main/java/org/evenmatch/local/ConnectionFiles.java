@@ -5,7 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.security.Credentials;
@@ -37,30 +41,51 @@ public final class ConnectionFiles {
    * another recovery, and still be in use. A file that lists none of the nodes gets a few.
    *
    * @param former the id of the cluster that was recovered
-   * @return the files that were changed
+   * @param notes hears of each file that was changed or could not be, which stops no recovery
    */
-  public static List<Path> followRecovery(
-      Path given, String former, String cluster, List<String> nodes) throws IOException {
+  public static void followRecovery(
+      Path given, String former, String cluster, List<String> nodes, Consumer<String> notes) {
     List<String> meant = List.of(ConnectionFile.read(given).cluster(), former);
-    List<Path> changed = new ArrayList<>();
-    for (Path file : List.of(given.resolveSibling(READ_ONLY), given.resolveSibling(FULL), given)) {
+    Set<Path> files =
+        new LinkedHashSet<>(
+            List.of(given.resolveSibling(READ_ONLY), given.resolveSibling(FULL), given));
+    for (Path file : files) {
       if (Files.notExists(file)) {
         continue;
       }
-      ConnectionFile old = ConnectionFile.read(file);
+      ConnectionFile old;
+      try {
+        old = ConnectionFile.read(file);
+      } catch (Failure unreadable) {
+        notes.accept(unreadable.getMessage() + "; it stays as it is.");
+        continue;
+      }
       boolean unnamed =
           old.cluster().isEmpty() && file.equals(given) && ClusterIds.since(cluster) > 0;
       if (unnamed
           || (meant.contains(old.cluster()) && ClusterIds.replaces(cluster, old.cluster()))) {
-        List<String> addresses = new ArrayList<>(old.addresses());
-        if (Collections.disjoint(addresses, nodes)) {
-          nodes.stream().limit(NODES_ADDED).forEach(addresses::add);
-        }
-        old.of(cluster, addresses).write(file);
-        changed.add(file);
+        notes.accept(rewrite(file, old, cluster, nodes));
       }
     }
-    return changed;
+  }
+
+  /** Returns what the operator must know of it. */
+  private static String rewrite(Path file, ConnectionFile old, String cluster, List<String> nodes) {
+    List<String> addresses = new ArrayList<>(old.addresses());
+    if (Collections.disjoint(addresses, nodes)) {
+      nodes.stream().limit(NODES_ADDED).forEach(addresses::add);
+    }
+    try {
+      old.of(cluster, addresses).write(file);
+      return file + " now names the cluster " + cluster + "; give it to its users.";
+    } catch (IOException e) {
+      return "The cluster's id is now %s; put it into every connection file that names the old one. %s cannot be written, and %s: %s."
+          .formatted(
+              cluster,
+              file,
+              old.cluster().isEmpty() ? "needs no id" : "still names the old one",
+              e);
+    }
   }
 
   private static void write(Path file, Path keys, String cluster, List<String> addresses, Role role)

@@ -1,8 +1,6 @@
 package org.evenmatch.cli.admin;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService.Mode;
@@ -59,7 +57,11 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     } else {
       String former = recovery.cluster();
       recovery.run(
-          mode(), discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
+          mode(),
+          discard,
+          (cluster, addresses) ->
+              ConnectionFiles.followRecovery(
+                  target.connectionFile(), former, cluster, addresses, System.err::println));
       if (!recovery.cluster().equals(former)) {
         System.err.println(ClusterResumeCommand.ADVICE);
       }
@@ -72,13 +74,5 @@ final class ClusterRecoverCommand implements Callable<Integer> {
       return Mode.FORCED;
     }
     return noOldDisks ? Mode.NO_OLD_DISKS : Mode.SAFE;
-  }
-
-  private void updateFiles(String former, String cluster, List<String> addresses)
-      throws IOException {
-    for (Path file :
-        ConnectionFiles.followRecovery(target.connectionFile(), former, cluster, addresses)) {
-      System.err.println(file + " now names the cluster " + cluster + "; give it to its users.");
-    }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,6 +80,27 @@ final class ClusterRecoverCommandTest {
     assertThat(List.of("old.yaml", "cluster.yaml", "read-only.yaml"))
         .map(name -> ConnectionFile.read(keys.resolve(name)).cluster())
         .containsExactly(oldSide, inUse, inUse);
+  }
+
+  @Test
+  void filesThatCannotBeReadOrWrittenStopNoRecovery(@TempDir Path keys) throws IOException {
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    String recovered = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 1));
+    // Root may write to any folder, but nobody can make a draft with a still longer name.
+    Path fixed = keys.resolve("x".repeat(240));
+    try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      ConnectionFiles.write(keys, keys, "", List.of(node.address()));
+      Files.move(keys.resolve("cluster.yaml"), fixed);
+
+      recover(node, fixed, recovered, true);
+      Files.writeString(keys.resolve("read-only.yaml"), "something else");
+      recover(node, fixed, recovered, true);
+    }
+
+    List<String> notes = new ArrayList<>();
+    ConnectionFiles.followRecovery(fixed, "c1", recovered, List.of(), notes::add);
+    assertThat(notes.getLast()).contains(recovered, "cannot be written", "needs no id");
+    assertThat(ConnectionFile.read(fixed).cluster()).isEmpty();
   }
 
   /**
