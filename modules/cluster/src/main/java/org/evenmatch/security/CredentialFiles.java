@@ -6,12 +6,17 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
+import java.security.interfaces.RSAPublicKey;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.ECParameterSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -29,6 +34,9 @@ final class CredentialFiles {
       int number, Authorities authorities, List<X509Certificate> chain, PrivateKey key) {}
 
   private static final long REREAD_NANOS = 1_000_000_000;
+  private static final List<String> CURVES = List.of("secp256r1", "secp384r1");
+  private static final int LEAST_RSA_BITS = 1024;
+  private static final int MOST_RSA_BITS = 8192;
 
   private interface Parser<T> {
     T parse(byte[] pem) throws GeneralSecurityException;
@@ -136,6 +144,7 @@ final class CredentialFiles {
     try {
       // A peer that refuses it would not say why.
       Authorities.requireValid(chain.getFirst());
+      requireFitForTls(chain.getFirst());
       if (Role.claimedBy(chain.getFirst()).equals(Optional.of(Role.SOURCE)) && chain.size() > 1) {
         Authorities.requireValid(chain.get(1));
       }
@@ -147,6 +156,40 @@ final class CredentialFiles {
         new Authorities(trusted),
         chain,
         parse(key, bytes.get(2), "private key", Pem::privateKey));
+  }
+
+  /** The JDK signs with more kinds of key than BoringSSL, on the nodes' port, takes from a peer. */
+  private static void requireFitForTls(X509Certificate own) throws CertificateException {
+    boolean supported =
+        switch (own.getPublicKey()) {
+          case ECPublicKey ec -> CURVES.stream().anyMatch(curve -> isOn(ec, curve));
+          case RSAPublicKey rsa ->
+              rsa.getAlgorithm().equals("RSA")
+                  && rsa.getModulus().bitLength() >= LEAST_RSA_BITS
+                  && rsa.getModulus().bitLength() <= MOST_RSA_BITS;
+          default -> false;
+        };
+    if (!supported) {
+      throw new CertificateException(
+          "its key must be EC on the curve P-256 or P-384, or RSA of 1024 to 8192 bits");
+    }
+    boolean[] usage = own.getKeyUsage();
+    if (usage != null && !usage[0]) {
+      throw new CertificateException("its key usage must include digitalSignature");
+    }
+  }
+
+  private static boolean isOn(ECPublicKey key, String curve) {
+    try {
+      AlgorithmParameters named = AlgorithmParameters.getInstance("EC");
+      named.init(new ECGenParameterSpec(curve));
+      return named
+          .getParameterSpec(ECParameterSpec.class)
+          .getCurve()
+          .equals(key.getParams().getCurve());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static String read(Path file, String what) {

@@ -11,6 +11,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -20,6 +21,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -46,12 +48,21 @@ public final class OutsideAuthority {
 
   /** Writes a role's chain and its key, which is in PKCS#1. The lifetime may be negative. */
   public void issue(Role role, Path folder, Duration lifetime) throws Exception {
-    KeyPair keys = keys();
+    issue(role, folder, lifetime, keys());
+  }
+
+  void issue(Role role, Path folder, Duration lifetime, KeyPair keys, Extension... more)
+      throws Exception {
     X500Name subject = new X500Name("CN=" + role + ",O=Evenmatch,C=NL");
     X509CertificateHolder own =
-        sign(ISSUING, issuingKeys.getPrivate(), subject, keys.getPublic(), false, lifetime);
+        sign(ISSUING, issuingKeys.getPrivate(), subject, keys.getPublic(), false, lifetime, more);
     Files.writeString(role.certificate(folder), pem(own) + pem(issuing));
-    Files.writeString(role.key(folder), pem(keys.getPrivate()));
+    Files.writeString(
+        role.key(folder),
+        pem(
+            keys.getPrivate() instanceof ECKey
+                ? new JcaPKCS8Generator(keys.getPrivate(), null)
+                : keys.getPrivate()));
   }
 
   /** Makes the holder of the client's files sign a node's certificate, which it has no right to. */
@@ -85,18 +96,23 @@ public final class OutsideAuthority {
       X500Name subject,
       PublicKey key,
       boolean signs,
-      Duration lifetime)
+      Duration lifetime,
+      Extension... more)
       throws Exception {
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(
-            issuer,
-            BigInteger.ONE,
-            Date.from(now.minus(Duration.ofDays(9))),
-            Date.from(now.plus(lifetime)),
-            subject,
-            key)
-        .addExtension(Extension.basicConstraints, true, new BasicConstraints(signs))
-        .build(new JcaContentSignerBuilder("SHA256withRSA").build(by));
+    var builder =
+        new JcaX509v3CertificateBuilder(
+                issuer,
+                BigInteger.ONE,
+                Date.from(now.minus(Duration.ofDays(9))),
+                Date.from(now.plus(lifetime)),
+                subject,
+                key)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(signs));
+    for (Extension extension : more) {
+      builder.addExtension(extension);
+    }
+    return builder.build(new JcaContentSignerBuilder("SHA256withRSA").build(by));
   }
 
   private static KeyPair keys() throws GeneralSecurityException {
