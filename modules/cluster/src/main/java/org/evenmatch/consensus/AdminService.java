@@ -41,9 +41,9 @@ public final class AdminService {
           + " contents, run `evenmatch cluster recover --no-old-disks`";
 
   public static final Operation<Nothing, NodeStatus> STATUS =
-      new Operation<>("admin.status", Nothing.class, NodeStatus.class);
+      new Operation<>("admin.status", Nothing.class, NodeStatus.class).underAnyAddress();
   public static final Operation<Create, Nothing> CREATE =
-      new Operation<>("admin.create", Create.class, Nothing.class);
+      new Operation<>("admin.create", Create.class, Nothing.class).underAnyAddress();
   public static final Operation<Recover, Recovery> RECOVER =
       new Operation<>("admin.recover", Recover.class, Recovery.class);
 

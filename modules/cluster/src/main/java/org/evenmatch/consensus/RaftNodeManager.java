@@ -61,7 +61,7 @@ final class RaftNodeManager implements AutoCloseable {
 
   /** Like {@link #SEAL}, it fails with NOT_NOW while one of the node's logs cannot be read. */
   static final Operation<Hello, RaftNodeReport> INSPECT =
-      new Operation<>("seat.inspect", Hello.class, RaftNodeReport.class);
+      new Operation<>("seat.inspect", Hello.class, RaftNodeReport.class).underAnyAddress();
 
   /**
    * For a leader, which needs only the names of stopped logs. It and the operations after {@link

@@ -32,18 +32,18 @@ public final class LeaderClient {
   record LeaderHint(Hello hello, LeaderRef leader, Ancestry ancestry, String address) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
-      new Operation<>("leader.locate", LeaderHint.class, LeaderHint.class);
+      new Operation<>("leader.locate", LeaderHint.class, LeaderHint.class).underAnyAddress();
 
   /** The same, but answered at once. */
   private static final Operation<LeaderHint, LeaderHint> ANNOUNCE =
-      new Operation<>("leader.announce", LeaderHint.class, LeaderHint.class);
+      new Operation<>("leader.announce", LeaderHint.class, LeaderHint.class).underAnyAddress();
 
   /**
    * The same, to one of the caller's seeds. A node without a cluster heeds no other call: seeds are
    * the operator's word, while a restored copy's log holds the addresses of its original.
    */
   private static final Operation<LeaderHint, LeaderHint> INVITE =
-      new Operation<>("leader.invite", LeaderHint.class, LeaderHint.class);
+      new Operation<>("leader.invite", LeaderHint.class, LeaderHint.class).underAnyAddress();
 
   /** Bytes that are sent back as they came. */
   record Echo(byte[] padding) {}

@@ -17,6 +17,11 @@ public record NodeGate(DataFolder folder, String self) implements Gate {
   }
 
   @Override
+  public boolean isAt(String address) {
+    return self.equals(address);
+  }
+
+  @Override
   public void admit(String caller, String operation) {
     if (caller.equals(identity())) {
       return;

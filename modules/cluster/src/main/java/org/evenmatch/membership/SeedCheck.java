@@ -21,7 +21,7 @@ final class SeedCheck {
   record Answer(Hello hello, List<String> former) {}
 
   private static final Operation<Question, Answer> ASK =
-      new Operation<>("seeds.compare", Question.class, Answer.class);
+      new Operation<>("seeds.compare", Question.class, Answer.class).underAnyAddress();
 
   private static final int SEEDS_COMPARED = 16;
   private static final Duration ANSWER = Duration.ofSeconds(5);

@@ -6,6 +6,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -13,6 +14,9 @@ import org.evenmatch.security.PeerCheck;
 
 /** Answers the calls that arrive on one connection. */
 final class CallServer {
+  /** The life of a connection under an alias, which may be a name that has since moved on. */
+  private static final Duration ALIAS_LIFE = Duration.ofSeconds(5);
+
   private final TlsConnection connection;
   private final PeerCheck peer;
   private final Supplier<Gate> gate;
@@ -20,7 +24,15 @@ final class CallServer {
   private final DataOutputStream out;
   private final Handlers handlers;
   private final TrafficStats usage;
+  private final long openedAt = System.nanoTime();
   private String caller = "";
+
+  /** The address that the caller has called, or empty if it has not said. */
+  private String addressee = "";
+
+  /** Set to end the connection after this answer, so that the caller looks the name up again. */
+  private boolean last;
+
   private int uploadLeft;
   private boolean handling;
 
@@ -44,7 +56,7 @@ final class CallServer {
 
   /** Returns, or throws, when the connection is of no more use. */
   void run() throws IOException {
-    while (!broken) {
+    while (!broken && !last) {
       String operation = in.readUTF();
       if (!peer.passes()) {
         return;
@@ -70,15 +82,16 @@ final class CallServer {
     handling = true;
     try {
       if (operation.equals(Protocol.GREET)) {
-        String greeting = new String(request, StandardCharsets.UTF_8);
-        connection.identity = greeting.substring(0, Math.max(0, greeting.indexOf('\n')));
-        caller = greeting.substring(greeting.indexOf('\n') + 1);
+        String[] lines = new String(request, StandardCharsets.UTF_8).split("\n", -1);
+        connection.identity = lines[0];
+        caller = lines.length > 1 ? lines[1] : "";
+        addressee = lines.length > 2 ? lines[2] : "";
         usage.count(caller, 0);
       } else if (connection.identity == null) {
         throw Failure.badInput("the node runs a later release of Evenmatch than its caller");
       } else {
         usage.count(caller, 0);
-        gate.get().admit(connection.identity, operation);
+        admit(connection.identity, operation);
         handlers.handle(operation, request, upload, answer);
       }
     } catch (Failure e) {
@@ -100,6 +113,19 @@ final class CallServer {
       Protocol.writeFailure(out, failure);
     }
     out.flush();
+  }
+
+  /** A node may have the IP address that another had a moment ago, while names are still stale. */
+  private void admit(String identity, String operation) {
+    Gate current = gate.get();
+    boolean foreign = !addressee.isEmpty() && !current.isAt(addressee);
+    boolean misdirected = foreign && !handlers.isAliased(operation);
+    last = misdirected || (foreign && System.nanoTime() - openedAt > ALIAS_LIFE.toNanos());
+    current.admit(identity, operation);
+    if (misdirected) {
+      throw Failure.notNow(
+          "%s leads to a node that advertises another address".formatted(addressee));
+    }
   }
 
   private final class Upload extends BlockInputStream {

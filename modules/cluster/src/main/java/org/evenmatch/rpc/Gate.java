@@ -17,6 +17,11 @@ public interface Gate {
   /** One line of text. It may change while connections are open. */
   String identity();
 
+  /** Whether this is the node's own address, rather than an alias or that of another node. */
+  default boolean isAt(String address) {
+    return true;
+  }
+
   /** Throws a {@code Failure} unless a caller of this identity may call the operation. */
   void admit(String caller, String operation);
 }

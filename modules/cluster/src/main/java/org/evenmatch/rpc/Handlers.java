@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,13 +30,26 @@ final class Handlers {
   private final Map<String, Function<byte[], CompletableFuture<?>>> async =
       new ConcurrentHashMap<>();
 
+  private final Set<String> aliased = ConcurrentHashMap.newKeySet();
+
   void add(String operation, Handler handler) {
     byName.put(operation, handler);
   }
 
+  private void add(Operation<?, ?> operation, Handler handler) {
+    if (operation.aliased()) {
+      aliased.add(operation.name());
+    }
+    add(operation.name(), handler);
+  }
+
+  boolean isAliased(String operation) {
+    return aliased.contains(operation);
+  }
+
   <Q, A> void addUpload(Operation<Q, A> operation, Rpc.UploadHandler<Q, A> handler) {
-    byName.put(
-        operation.name(),
+    add(
+        operation,
         (request, in, out) ->
             out.write(Wire.encode(handler.handle(Wire.decode(request, operation.request()), in))));
   }
@@ -60,8 +74,8 @@ final class Handlers {
   }
 
   <Q> void addDownload(Operation<Q, ?> operation, Rpc.DownloadHandler<Q> handler) {
-    byName.put(
-        operation.name(),
+    add(
+        operation,
         (request, _, out) -> handler.handle(Wire.decode(request, operation.request()), out));
   }
 

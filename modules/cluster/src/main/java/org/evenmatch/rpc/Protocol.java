@@ -23,8 +23,9 @@ final class Protocol {
 
   /**
    * The first call on a connection, which is repeated when the caller's {@linkplain Gate identity}
-   * changes. The request is that identity, a line feed and the caller's address, and the answer is
-   * empty. Releases tell each other their versions this way, so it must never change.
+   * changes. The request has three lines: that identity, the caller's address, and the address that
+   * it called, which releases before 0.8.0 leave out. The answer is empty. Releases tell each other
+   * their versions this way, so the first line and the answer must never change.
    */
   static final String GREET = "rpc.hello";
 

@@ -113,7 +113,8 @@ final class RemoteCalls implements Calls {
   private void greet(String address, TlsConnection connection, Duration idle) throws IOException {
     connection.socket().setTimeout(idle);
     String current = identity.get();
-    String greeting = current + "\n" + (address.indexOf(TrafficStats.ALIAS) < 0 ? self : "");
+    String greeting =
+        current + "\n" + (address.indexOf(TrafficStats.ALIAS) < 0 ? self + "\n" + address : "");
     begin(connection.out(), Protocol.GREET, greeting.getBytes(StandardCharsets.UTF_8), 0);
     connection.out().flush();
     usage.count(address, 0);

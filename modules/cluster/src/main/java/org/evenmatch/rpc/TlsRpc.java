@@ -166,7 +166,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     if (!listener.isOpen()) {
       throw Failure.notNow("this node is stopping");
     }
-    return target.equals(address) ? local : remote;
+    return target.equals(address) && gate.isAt(target) ? local : remote;
   }
 
   private void acceptAll() {
