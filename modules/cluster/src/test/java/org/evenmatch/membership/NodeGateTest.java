@@ -133,7 +133,9 @@ final class NodeGateTest {
 
   /** Like a host name, it decides where new connections lead, and leaves open ones as they are. */
   private static final class Name implements AutoCloseable {
-    private final ServerSocket port = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+    private final ServerSocket port = new ServerSocket(0, 0, LOOPBACK);
     private volatile TlsRpc leadsTo;
 
     Name(TlsRpc node) throws IOException {
@@ -149,7 +151,7 @@ final class NodeGateTest {
       try {
         while (true) {
           Socket from = port.accept();
-          Socket to = new Socket("127.0.0.1", Address.parse(leadsTo.address()).port());
+          Socket to = new Socket(LOOPBACK, Address.parse(leadsTo.address()).port());
           Thread.startVirtualThread(() -> copy(from, to));
           Thread.startVirtualThread(() -> copy(to, from));
         }
