@@ -50,4 +50,8 @@ Entries:
 [merged-since-skips-the-upgrade](../merged-since-skips-the-upgrade.md),
 [retired-ids-lead-to-each-other](../retired-ids-lead-to-each-other.md),
 [sru-splits-only-at-ascii-spaces](../sru-splits-only-at-ascii-spaces.md),
-[unknown-source-passes-between-known-ones](../unknown-source-passes-between-known-ones.md).
+[unknown-source-passes-between-known-ones](../unknown-source-passes-between-known-ones.md),
+[successor-lost-after-two-reverts](../successor-lost-after-two-reverts.md),
+[renaming-counts-as-churn](../renaming-counts-as-churn.md),
+[churn-guard-ignores-todays-records](../churn-guard-ignores-todays-records.md),
+[trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md).

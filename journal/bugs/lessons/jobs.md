@@ -40,4 +40,5 @@ Entries:
 [older-results-and-todays-normalizers](../older-results-and-todays-normalizers.md),
 [older-results-entities](../older-results-entities.md),
 [plan-of-older-result-crashes](../plan-of-older-result-crashes.md),
-[voters-wait-for-old-workers-without-a-version](../voters-wait-for-old-workers-without-a-version.md).
+[voters-wait-for-old-workers-without-a-version](../voters-wait-for-old-workers-without-a-version.md),
+[job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md).

@@ -69,4 +69,6 @@ Entries:
 [undone-sources-lose-fields](../undone-sources-lose-fields.md),
 [late-change-undoes-newer-files](../late-change-undoes-newer-files.md),
 [sync-misreads-times-in-names](../sync-misreads-times-in-names.md),
-[empty-bucket-folder-stops-a-source](../empty-bucket-folder-stops-a-source.md).
+[empty-bucket-folder-stops-a-source](../empty-bucket-folder-stops-a-source.md),
+[same-dump-renames-again](../same-dump-renames-again.md),
+[undo-moves-an-override-to-another-book](../undo-moves-an-override-to-another-book.md).

@@ -89,4 +89,6 @@ Entries:
 [overload-looks-like-failure](../overload-looks-like-failure.md),
 [slow-leader-keeps-the-lead](../slow-leader-keeps-the-lead.md),
 [slow-voters-restart-for-ever](../slow-voters-restart-for-ever.md),
-[stepping-down-loses-a-reply](../stepping-down-loses-a-reply.md).
+[stepping-down-loses-a-reply](../stepping-down-loses-a-reply.md),
+[reused-ip-cuts-off-a-node](../reused-ip-cuts-off-a-node.md),
+[p521-certificates-stop-the-cluster](../p521-certificates-stop-the-cluster.md).

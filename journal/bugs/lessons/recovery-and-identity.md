@@ -64,4 +64,5 @@ Entries:
 [node-starts-with-a-damaged-identity](../node-starts-with-a-damaged-identity.md),
 [recovery-misses-a-node-on-a-new-address](../recovery-misses-a-node-on-a-new-address.md),
 [recovery-passes-over-a-running-node](../recovery-passes-over-a-running-node.md),
-[two-old-disks-lose-a-confirmed-load](../two-old-disks-lose-a-confirmed-load.md).
+[two-old-disks-lose-a-confirmed-load](../two-old-disks-lose-a-confirmed-load.md),
+[recover-fails-in-the-charts-pod](../recover-fails-in-the-charts-pod.md).
