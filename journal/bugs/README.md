@@ -54,7 +54,7 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | A failed call is no answer. A recovery refuses while a running node cannot say what it holds. | `Threads.poll`, `LogSearch` |
 | A silent voter may be the only sound holder of a change. Restart on proof, or on the operator's word. | `RecoveryQuorum` |
 | No id depends on a clock. Where a history may fork, numbers skip by a random step. | `IdGaps` |
-| A count of copies does not say that a file is durable. | `DurabilityPolicy` |
+| A count of copies does not say that a file is durable. | `DurabilityRule` |
 | Check every byte that comes back from a temporary file, and never blame the input for the disk. | `TemporaryFile`, `CheckedTable`, `Blame` |
 | Report and count a backup only if it is final and would restore. | `BackupWriter`, `BackupPruner` |
 

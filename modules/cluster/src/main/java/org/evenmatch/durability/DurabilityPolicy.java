@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.DurabilityRule;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.MemberTable;
 
 /**
  * The rules for copies and votes. Placing, confirming, healing, balancing, expiry and the status
@@ -25,7 +25,7 @@ public final class DurabilityPolicy {
   private final Map<String, String> zones = new HashMap<>();
   private final Map<String, Integer> membersByZone = new HashMap<>();
   private final Map<String, Integer> liveByZone = new HashMap<>();
-  private final boolean promisesZone;
+  private final DurabilityRule rule;
 
   /** The policy of a cluster that is to survive the loss of {@code tolerate} machines. */
   public DurabilityPolicy(int tolerate, List<Peer> peers) {
@@ -45,14 +45,8 @@ public final class DurabilityPolicy {
         }
       }
     }
-    promisesZone = canLoseAZone(membersByZone);
-  }
-
-  /** The policy by the log alone, which does not know who is up. It tells what is durable. */
-  public static DurabilityPolicy of(MemberTable members) {
-    return new DurabilityPolicy(
-        members.tolerate(),
-        members.storage().stream().map(it -> AssessSurvival.peer(members, it, true)).toList());
+    rule =
+        new DurabilityRule(tolerate, zones, DurabilityRule.canLoseAZone(tolerate, membersByZone));
   }
 
   /** A policy that only tells which of these nodes, of either role, crowd each other. */
@@ -68,7 +62,7 @@ public final class DurabilityPolicy {
 
   /** Whether a durable file needs copies in two zones. */
   public boolean promisesZone() {
-    return promisesZone;
+    return rule.promisesZone();
   }
 
   public int voters() {
@@ -110,12 +104,9 @@ public final class DurabilityPolicy {
     return count;
   }
 
-  /**
-   * Whether a file on these nodes may be confirmed. Members that are down count towards the zones
-   * that it needs, so no false suspicion lowers the bar.
-   */
+  /** Whether a file on these nodes may be confirmed. */
   public boolean isDurable(Collection<String> holders) {
-    return holders.size() >= copies() && (!promisesZone || zonesOf(holders) > 1);
+    return rule.isDurable(holders);
   }
 
   /** Whether a copy on one more node brings a file closer to being durable. */
@@ -125,7 +116,7 @@ public final class DurabilityPolicy {
 
   /** Whether a file's next copy is its last chance of a second zone, and it must have one. */
   public boolean needsAnotherZone(Collection<String> holders) {
-    return promisesZone && holders.size() >= tolerate && zonesOf(holders) == 1;
+    return promisesZone() && holders.size() >= tolerate && zonesOf(holders) == 1;
   }
 
   /** Whether a file on these live nodes has all its copies, in as many zones as it could. */
@@ -206,12 +197,12 @@ public final class DurabilityPolicy {
 
   /** Whether the live nodes could hold the votes so that no zone has a majority. */
   boolean liveNodesCanLoseAZone() {
-    return canLoseAZone(liveByZone);
+    return DurabilityRule.canLoseAZone(tolerate, liveByZone);
   }
 
   /** Why three or more zones cannot lose one even with all members up, or else empty. */
   public String zonesLack() {
-    return promisesZone || tolerate == 0 || zones() < 3
+    return promisesZone() || tolerate == 0 || zones() < 3
         ? ""
         : "the zones are too uneven to survive the loss of one; add nodes to the small zones, until %d votes fit with at most %d in a zone"
             .formatted(voters(), tolerate);
@@ -225,14 +216,6 @@ public final class DurabilityPolicy {
     return liveNodesCanLoseAZone() && spareVoterZones(caughtUp.size(), caughtUp) == 0
         ? "one zone still has too many of the voters"
         : "";
-  }
-
-  /**
-   * This takes three zones. It also leaves more than {@code tolerate} nodes outside each zone, so
-   * the machines that may be lost never take the second zone that a durable file needs.
-   */
-  private boolean canLoseAZone(Map<String, Integer> sizes) {
-    return sizes.values().stream().mapToInt(size -> Math.min(size, tolerate)).sum() >= voters();
   }
 
   private Map<String, Integer> byZone(Collection<String> nodes) {

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
-import org.evenmatch.durability.Adoption;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;

@@ -2,8 +2,8 @@ package org.evenmatch.metadata.file;
 
 import java.util.Map;
 import java.util.function.Predicate;
-import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DurabilityRule;
 import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.Query;
 
@@ -18,10 +18,10 @@ public record CountShortFiles(Map<String, String> boots, String holder) implemen
   public Long read(ClusterState state) {
     FileLocations files = state.files().locations();
     Predicate<String> live = node -> files.ledger(node).boot().equals(boots.get(node));
-    DurabilityPolicy policy = DurabilityPolicy.of(state.members());
+    DurabilityRule rule = DurabilityRule.of(state.members());
     return files.placements().stream()
         .filter(placement -> placement.holders().contains(holder))
-        .filter(placement -> !policy.isDurable(placement.holders().stream().filter(live).toList()))
+        .filter(placement -> !rule.isDurable(placement.holders().stream().filter(live).toList()))
         .mapToLong(FileLocations.Placement::files)
         .sum();
   }

@@ -4,8 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DurabilityRule;
 import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.Query;
 
@@ -33,14 +33,14 @@ public record ListWeakPlacements(Map<String, String> boots, Set<String> resting)
             counting.add(node);
           }
         });
-    DurabilityPolicy policy = DurabilityPolicy.of(state.members());
+    DurabilityRule rule = DurabilityRule.of(state.members());
     // A list of the right length, whose nodes all count, may still lie in one zone.
     List<FileLocations.Placement> doubtful =
-        policy.promisesZone() ? table.placements() : table.unsettledPlacements(counting::contains);
+        rule.promisesZone() ? table.placements() : table.unsettledPlacements(counting::contains);
     return new Answer(
         doubtful.stream()
             .map(placement -> new Weak(placement.holders(), placement.holdersAmong(counting)))
-            .filter(it -> !policy.isDurable(it.counting))
+            .filter(it -> !rule.isDurable(it.counting))
             .toList());
   }
 

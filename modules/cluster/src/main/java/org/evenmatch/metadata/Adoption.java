@@ -1,9 +1,8 @@
-package org.evenmatch.durability;
+package org.evenmatch.metadata;
 
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.ClusterState;
 
 /** How a command that confirms a load or a result takes its new files into the table. */
 public final class Adoption {
@@ -21,7 +20,7 @@ public final class Adoption {
       if (state.members().clusterVersion() >= SINCE && state.files().find(file.name()).isEmpty()) {
         List<String> staying = state.files().locations().admit(file).holders();
         if (staying.size() < file.holders().size()
-            && !DurabilityPolicy.of(state.members()).isDurable(staying)) {
+            && !DurabilityRule.of(state.members()).isDurable(staying)) {
           throw Failure.notNow("file " + file.name() + " is left in one zone, and needs two");
         }
       }

@@ -1,0 +1,50 @@
+package org.evenmatch.metadata;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The one test of whether a file survives the losses that the cluster promises to survive. It does
+ * not depend on who is up, so no false suspicion lowers the bar, and commands can apply it.
+ *
+ * @param zones of the storage nodes, by their ids
+ * @param promisesZone whether a durable file needs copies in two zones
+ */
+public record DurabilityRule(int tolerate, Map<String, String> zones, boolean promisesZone) {
+  public static DurabilityRule of(MemberTable members) {
+    Map<String, String> zones = new HashMap<>();
+    Map<String, Integer> sizes = new HashMap<>();
+    for (Member member : members.storage()) {
+      zones.put(member.id(), member.zone());
+      if (!members.draining(member.id())) {
+        sizes.merge(member.zone(), 1, Integer::sum);
+      }
+    }
+    return new DurabilityRule(members.tolerate(), zones, canLoseAZone(members.tolerate(), sizes));
+  }
+
+  /**
+   * This takes three zones. It also leaves more than {@code tolerate} nodes outside each zone, so
+   * the machines that may be lost never take the second zone that a durable file needs.
+   */
+  public static boolean canLoseAZone(int tolerate, Map<String, Integer> sizes) {
+    return sizes.values().stream().mapToInt(size -> Math.min(size, tolerate)).sum() > 2 * tolerate;
+  }
+
+  public boolean isDurable(Collection<String> holders) {
+    return holders.size() > tolerate && (!promisesZone || spansZones(holders));
+  }
+
+  private boolean spansZones(Collection<String> holders) {
+    String first = null;
+    for (String holder : holders) {
+      String zone = zones.getOrDefault(holder, "");
+      if (first != null && !zone.equals(first)) {
+        return true;
+      }
+      first = zone;
+    }
+    return false;
+  }
+}
