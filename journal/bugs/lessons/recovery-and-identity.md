@@ -65,4 +65,5 @@ Entries:
 [recovery-misses-a-node-on-a-new-address](../recovery-misses-a-node-on-a-new-address.md),
 [recovery-passes-over-a-running-node](../recovery-passes-over-a-running-node.md),
 [two-old-disks-lose-a-confirmed-load](../two-old-disks-lose-a-confirmed-load.md),
-[recover-fails-in-the-charts-pod](../recover-fails-in-the-charts-pod.md).
+[recover-fails-in-the-charts-pod](../recover-fails-in-the-charts-pod.md),
+[forced-recovery-refused-at-an-old-address](../forced-recovery-refused-at-an-old-address.md).

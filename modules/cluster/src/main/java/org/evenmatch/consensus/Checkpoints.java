@@ -87,7 +87,7 @@ final class Checkpoints {
   static final Operation<Save, Boolean> SAVE =
       new Operation<>("checkpoint.save", Save.class, Boolean.class);
   private static final Operation<Hello, Checkpoint> READ =
-      new Operation<>("checkpoint.read", Hello.class, Checkpoint.class);
+      new Operation<>("checkpoint.read", Hello.class, Checkpoint.class).underAnyAddress();
 
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
   private static final String CALLER = "the calling node";

@@ -20,11 +20,16 @@ import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.NodeGate;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,24 @@ final class CheckpointsTest {
   void close() {
     cluster.close();
     folders.forEach(DataFolder::close);
+  }
+
+  @Test
+  void aNodeGivesItsCheckpointUnderAnAddressThatItNoLongerAdvertises(@TempDir Path dir) {
+    byte[] logged = cluster.read(Wire::encode);
+    Issuer.create(dir, Issuer.DEFAULT_HOSTS);
+    Credentials keys = Credentials.load(dir, Role.NODE);
+    try (TlsRpc moved = new TlsRpc(keys, "127.0.0.1", 0, "127.0.0.1");
+        TlsRpc caller = new TlsRpc(keys, "127.0.0.1", 0, "127.0.0.1")) {
+      moved.guard(new NodeGate(folders.get(5), "elsewhere:1"));
+      caller.guard(new NodeGate(folders.get(0), caller.address()));
+      var _ = new Checkpoints(moved, folders.get(5));
+      List<String> former = List.of(moved.address());
+
+      assertThat(
+              new Checkpoints(caller, folders.get(0)).latest(1, logged, former, former::contains))
+          .isEqualTo(logged);
+    }
   }
 
   @Test
