@@ -8,7 +8,7 @@
 
 **Fix.** One rule in `FeedFiles` for all kinds of files replaces that of the dump. Each mark has its turn among the source's loads, and a file is due while an older one has a later turn.
 A file is refused if a newer one has gone, or if the names give no order and its numbers are lower than a loaded file's.
-The first fix left out changes from before the loaded dump. A second tester showed that this skipped new ones with lower numbers in silence, and loaded old ones when the next dump came. They now need `order`, and the dump follows again. That tester also had a change undo the deletions of its own day, so each mark has its file's kind.
+The first fix left out changes from before the loaded dump. A second tester showed that this skipped new ones with lower numbers in silence, and loaded old ones when the next dump came. The second fix loaded them and then the dump again, but a third tester showed that the limit on shrinking can refuse that repeat. They are now refused. That tester also had a change undo the deletions of its own day, so each mark has its file's kind.
 
 | option | why it lost |
 | --- | --- |

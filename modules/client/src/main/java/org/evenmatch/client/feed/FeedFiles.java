@@ -174,8 +174,8 @@ public final class FeedFiles {
       requireItsTurn(file, marks);
       if (file.kind() != Kind.DUMPS) {
         requireNoneNewer(file, saved, dated ? gone : loaded.values());
-        Mark dump = Mark.of(marks, FeedMarks.HOLDING);
-        requireNoneNewer(file, saved, canLoadAgain(dump) ? List.of() : List.of(dump));
+        // The dump may not pass the limit on shrinking a second time.
+        requireNoneNewer(file, saved, List.of(Mark.of(marks, FeedMarks.HOLDING)));
       } else if (feed.folders().size() > 1) {
         requireNewerChanges(file, marks);
       }
@@ -185,12 +185,6 @@ public final class FeedFiles {
           new Due(file.kind(), file.path(), hashed(file.path()).watched, step(file, mark, marks)));
     }
     return Optional.empty();
-  }
-
-  /** It wipes out the changes before it, so lower numbers alone must not make them that. */
-  private boolean canLoadAgain(Mark dump) throws IOException {
-    FeedFile last = files.stream().filter(file -> file.kind() == Kind.DUMPS).findAny().orElse(null);
-    return feed.order() != null && last != null && content(last).equals(dump.content);
   }
 
   private String content(FeedFile file) throws IOException {

@@ -64,17 +64,16 @@ class FeedFilesTest {
   }
 
   @Test
-  void aChangeFromBeforeTheLoadedDumpNeedsAnOrderAndThatDump() throws IOException {
+  void aChangeFromBeforeTheLoadedDumpIsRefused() throws IOException {
     put(Kind.DUMPS, "x", "3.csv");
     assertThat(due()).containsExactly("3.csv");
     put(Kind.CHANGES, "x", "2.csv");
     assertThatThrownBy(this::due).hasMessageContaining("2.csv looks older than the loaded dump");
     order = Pattern.compile("[0-9]+");
-    assertThat(due()).containsExactly("2.csv", "3.csv");
-    put(Kind.CHANGES, "x", "1.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("2.csv looks older than the loaded dump");
     put(Kind.DUMPS, "x", "6.csv");
-    assertThatThrownBy(this::due).hasMessageContaining("1.csv looks older than the loaded dump");
-    Files.delete(temp.resolve("CHANGES/1.csv"));
+    assertThatThrownBy(this::due).hasMessageContaining("2.csv looks older than the loaded dump");
+    Files.delete(temp.resolve("CHANGES/2.csv"));
     assertThat(due()).containsExactly("6.csv");
   }
 
