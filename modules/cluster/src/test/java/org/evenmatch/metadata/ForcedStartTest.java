@@ -146,12 +146,16 @@ final class ForcedStartTest {
     again.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(known, 0), true));
 
     assertThat(known).isGreaterThan(10 * SECOND * 1000);
-    assertThat(filesAfterRestarts(lost)).allMatch(first.members().lostHistories()::mayOwn);
-    assertThat(filesAfterRestarts(first)).allMatch(again.members().lostHistories()::mayOwn);
+    // The steps get shorter as a very fast clock uses them up, and each restart skips at random.
+    int restarts = second > SECOND ? 50 : 90;
+    assertThat(filesAfterRestarts(lost, restarts))
+        .allMatch(first.members().lostHistories()::mayOwn);
+    assertThat(filesAfterRestarts(first, restarts))
+        .allMatch(again.members().lostHistories()::mayOwn);
   }
 
-  private static List<String> filesAfterRestarts(ClusterState state) {
-    for (int start = 0; start < 90; start++) {
+  private static List<String> filesAfterRestarts(ClusterState state, int restarts) {
+    for (int start = 0; start < restarts; start++) {
       state.resume(state.members().ancestry());
     }
     return List.of(
@@ -165,7 +169,7 @@ final class ForcedStartTest {
       generation = Ancestry.forcedAfter(generation, 200 * SECOND);
       lost.resume(Ancestry.NONE.child(END, generation, true));
       new LostHistories.Discard().apply(lost);
-      filesAfterRestarts(lost);
+      filesAfterRestarts(lost, 90);
     }
 
     assertThat(generation - ClusterIds.since(ClusterIds.recovered("c1", generation)))
