@@ -1,6 +1,7 @@
 package org.evenmatch.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,9 @@ final class OrderTracker {
   private final Map<String, Running> running = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
+  /** Kept by file, as a node's setback may be forgotten before all other nodes have had a try. */
+  private final Map<String, List<String>> refusers = new HashMap<>();
+
   /** A file starts to rest once it has failed more often than {@code promptRetries}. */
   OrderTracker(StoreNodes nodes, int promptRetries) {
     this.nodes = nodes;
@@ -57,6 +61,7 @@ final class OrderTracker {
   /** Notes the orders that have ended, gives up those of nodes that are down, and sums up. */
   ReplicationPlanner.Pending update(long now) {
     setbacks.values().removeIf(setback -> now - setback.until() > MEMORY.toNanos());
+    refusers.keySet().retainAll(setbacks.keySet());
     Set<String> underWay = new HashSet<>();
     for (String node : List.copyOf(running.keySet())) {
       Running order = Objects.requireNonNull(running.get(node));
@@ -75,7 +80,7 @@ final class OrderTracker {
             resting.add(nodeOrFile);
           }
         });
-    return new ReplicationPlanner.Pending(underWay, resting);
+    return new ReplicationPlanner.Pending(underWay, resting, new HashMap<>(refusers));
   }
 
   private void end(String node, Running order, long now) {
@@ -89,9 +94,17 @@ final class OrderTracker {
       LOG.warn("Healing on {} failed: {}", nodes.name(node), done.exceptionNow().getMessage());
       // A node rests longer than its files, so that they are next offered to another.
       setBack(node, 0, FIRST_REST.multipliedBy(2), now);
+      order.files().forEach(file -> noteRefusal(node, file.name()));
     }
     DiskAudit.except(StoreOperations.names(order.files()), succeeded)
         .forEach(name -> setBack(name, promptRetries, FIRST_REST, now));
+  }
+
+  private void noteRefusal(String node, String file) {
+    List<String> inTurn = new ArrayList<>(refusers.getOrDefault(file, List.of()));
+    inTurn.remove(node);
+    inTurn.add(node);
+    refusers.put(file, inTurn);
   }
 
   private void setBack(String nodeOrFile, int withoutRest, Duration firstRest, long now) {

@@ -38,15 +38,17 @@ public final class ReplicationPlanner {
    *
    * @param underWay the nodes that have an order, and the files in those orders
    * @param resting the nodes and files whose last order failed a moment ago
+   * @param refusers by file name, the nodes on which its orders have failed, the latest last
    */
-  public record Pending(Set<String> underWay, Set<String> resting) {
-    public static final Pending NONE = new Pending(Set.of(), Set.of());
+  public record Pending(
+      Set<String> underWay, Set<String> resting, Map<String, List<String>> refusers) {
+    public static final Pending NONE = new Pending(Set.of(), Set.of(), Map.of());
 
     /** The same, with further files under way. */
     Pending with(Set<String> files) {
       Set<String> all = new HashSet<>(underWay);
       all.addAll(files);
-      return new Pending(all, resting);
+      return new Pending(all, resting, refusers);
     }
 
     boolean bars(FileRef file) {
@@ -199,12 +201,10 @@ public final class ReplicationPlanner {
    * that is free: its source is busy anyway, and further nodes would only make new copysets.
    */
   private Stream<String> urgentTargets(FileRef file, List<String> counted, Pending urgent) {
+    List<Predicate<String>> fits =
+        List.of(node -> urgent.isRested(node) && !isAvoided(node), urgent::isRested, _ -> true);
     return IntStream.range(0, Copysets.FEWEST_RINGS)
-        .mapToObj(
-            turn ->
-                target(file, turn, counted, node -> urgent.isRested(node) && !isAvoided(node))
-                    .or(() -> target(file, turn, counted, urgent::isRested))
-                    .or(() -> target(file, turn, counted, _ -> true)))
+        .mapToObj(turn -> target(file, turn, counted, urgent, fits))
         .flatMap(Optional::stream)
         .filter(node -> !urgent.underWay().contains(node));
   }
@@ -222,7 +222,7 @@ public final class ReplicationPlanner {
             .computeIfAbsent(spare(file, counted), _ -> new ArrayList<>())
             .add(file.heldBy(counted));
       } else if (expected(file, awaited) < policy.copies()) {
-        target(file, 0, counted, routine::isRested)
+        target(file, 0, counted, routine, List.of(routine::isRested))
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -280,7 +280,8 @@ public final class ReplicationPlanner {
                 file,
                 0,
                 holders,
-                node -> routine.isRested(node) && policy.crowding(node, holders) == 0)
+                routine,
+                List.of(node -> routine.isRested(node) && policy.crowding(node, holders) == 0))
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -336,16 +337,30 @@ public final class ReplicationPlanner {
 
   /**
    * A neighbour of one of the live holders, so that the work spreads. Each turn takes another ring.
+   * Nodes that have refused the file come last, and then in turn, so that every node gets a try.
+   *
+   * @param fits which nodes will do, from the strictest test to the loosest
    */
   private Optional<String> target(
-      FileRef file, int turn, List<String> counted, Predicate<String> fit) {
+      FileRef file, int turn, List<String> counted, Pending pending, List<Predicate<String>> fits) {
     List<String> sources = sources(file);
     if (sources.isEmpty()) {
       return Optional.empty();
     }
     int hash = file.name().hashCode() + turn;
     String start = sources.get(Math.floorMod(hash / copysets.rings(), sources.size()));
-    return copysets.next(start, hash, counted, node -> counts(node) && fit.test(node));
+    List<String> refusers = pending.refusers().getOrDefault(file.name(), List.of());
+    for (Predicate<String> fit : fits) {
+      Optional<String> untried =
+          copysets.next(
+              start, hash, counted, it -> counts(it) && fit.test(it) && !refusers.contains(it));
+      if (untried.isPresent()) {
+        return untried;
+      }
+    }
+    return refusers.stream()
+        .filter(node -> counts(node) && !counted.contains(node) && fits.getLast().test(node))
+        .findFirst();
   }
 
   private String spare(FileRef file, List<String> holders) {

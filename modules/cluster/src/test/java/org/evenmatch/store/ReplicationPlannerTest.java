@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.FileLocations;
+import org.evenmatch.store.ReplicationPlanner.Order;
+import org.evenmatch.store.ReplicationPlanner.Pending;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,8 +38,8 @@ class ReplicationPlannerTest {
       fixture.start("n6");
       fixture.auditAll();
 
-      List<ReplicationPlanner.Order> orders = spread(fixture);
-      assertThat(orders).extracting(ReplicationPlanner.Order::node).containsExactly("n6");
+      List<Order> orders = spread(fixture);
+      assertThat(orders).extracting(Order::node).containsExactly("n6");
       assertThat(orders.getFirst().files()).containsExactlyInAnyOrderElementsOf(files);
     }
   }
@@ -46,7 +54,7 @@ class ReplicationPlannerTest {
       fixture.zones.put("n4", "west");
       fixture.start("n4");
       fixture.auditAll();
-      assertThat(spread(fixture)).extracting(ReplicationPlanner.Order::node).containsExactly("n4");
+      assertThat(spread(fixture)).extracting(Order::node).containsExactly("n4");
     }
   }
 
@@ -66,16 +74,61 @@ class ReplicationPlannerTest {
     }
   }
 
+  @Test
+  void aFileThatNodesRefuseIsOfferedToEachInTurn(@TempDir Path root) {
+    try (StoreFixture fixture = new StoreFixture(root, 3, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      List<String> others = IntStream.range(3, 10).mapToObj(i -> "n" + i).toList();
+      others.forEach(node -> fixture.zones.put(node, "west"));
+      others.forEach(fixture::start);
+      fixture.auditAll();
+      assertOfferedInTurn(
+          fixture, others, (it, pending) -> it.spread(new HashSet<>(Set.of(file.name())), pending));
+      fixture.kill("n1");
+      assertOfferedInTurn(
+          fixture, others, (it, pending) -> it.plan(Set.of(), Pending.NONE, pending));
+      fixture.kill("n2");
+      assertOfferedInTurn(
+          fixture, others, (it, pending) -> it.plan(Set.of(), pending, Pending.NONE));
+    }
+  }
+
+  /** Fails every order, and expects each of three rounds to reach all the nodes. */
+  private static void assertOfferedInTurn(
+      StoreFixture fixture,
+      List<String> nodes,
+      BiFunction<ReplicationPlanner, Pending, List<Order>> plan) {
+    OrderTracker tracker = new OrderTracker(new StoreNodes(fixture.view("n0")), 0);
+    List<Peer> peers = fixture.peers();
+    List<String> tried = new ArrayList<>();
+    for (int second = 0; second < 1000; second++) {
+      Pending pending = tracker.update(Duration.ofSeconds(second).toNanos());
+      for (Order order :
+          fixture.cluster.read(
+              state -> plan.apply(planner(state.files().locations(), peers), pending))) {
+        tried.add(order.node());
+        tracker.start(
+            order.node(),
+            order.files(),
+            () -> CompletableFuture.failedFuture(Failure.notNow("the disk is full")));
+      }
+    }
+    for (int round = 0; round < 3; round++) {
+      assertThat(tried.subList(round * nodes.size(), (round + 1) * nodes.size()))
+          .containsExactlyInAnyOrderElementsOf(nodes);
+    }
+  }
+
   private static ReplicationPlanner planner(FileLocations table, List<Peer> peers) {
     return new ReplicationPlanner(table, peers, new Copysets(List.of()).updated(peers));
   }
 
-  private static List<ReplicationPlanner.Order> spread(StoreFixture fixture) {
+  private static List<Order> spread(StoreFixture fixture) {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(
         state -> {
           ReplicationPlanner planner = planner(state.files().locations(), peers);
-          return planner.spread(new HashSet<>(planner.crowded()), ReplicationPlanner.Pending.NONE);
+          return planner.spread(new HashSet<>(planner.crowded()), Pending.NONE);
         });
   }
 }
