@@ -6,8 +6,8 @@
 
 **Cause.** The undo left the decision on an id that it gave back to another record.
 
-**Fix.** If such an id is live before the undo, its decisions get the id with ` (undone)`, and rest. The next renaming that frees the id gives it back to them. See [the options](../renamed-records.md#the-load).
+**Fix.** The decisions on such an id get it with ` (undone)`, and rest. The next renaming that frees the id gives it back to them. See [the options](../renamed-records.md#the-load).
 
 **Test.** `RenamedLoadsTest.aDecisionOnANewRecordRestsWhileAnUndoGivesItsIdBack`, and `RenamingModel`.
 
-**Cost.** Such an undo looks up those ids. While decisions rest so, a renaming reads its table twice more.
+**Cost.** While decisions rest so, a renaming reads its table twice more.

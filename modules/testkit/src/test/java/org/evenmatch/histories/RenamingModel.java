@@ -21,7 +21,13 @@ import tools.jackson.databind.json.JsonMapper;
  * there, so this follows the records by itself.
  */
 final class RenamingModel {
-  private record Renamed(Map<String, String> table, Map<String, String> recordsBefore) {}
+  /**
+   * A source's latest renaming.
+   *
+   * @param named what it made of the ids in decisions
+   */
+  private record Renamed(
+      Map<String, String> table, Map<String, String> named, Map<String, String> recordsBefore) {}
 
   private static final String UNDONE = " (undone)";
 
@@ -115,19 +121,14 @@ final class RenamingModel {
       assertThat(kept).as("the records that the load did not bring").isEqualTo(renamed);
       checkDecisions(decisions, named);
       follow(table);
-      undoable.put(source, new Renamed(table, before));
+      undoable.put(source, new Renamed(table, named, before));
     };
   }
 
   private Consumer<Optional<JsonNode>> beforeUndo(String source) {
     Renamed latest = undoable.get(source);
-    Map<String, String> back = new HashMap<>();
-    latest.table.forEach((id, next) -> back.put(next, id));
     List<List<String>> decisions = decisions();
-    Map<String, String> named = new HashMap<>(back);
-    records(source).keySet().stream()
-        .filter(back::containsValue)
-        .forEach(id -> named.putIfAbsent(id, id + UNDONE));
+    Map<String, String> named = inverse(latest.named);
     return answer -> {
       if (answer.isEmpty()) {
         assertThat(mayContradict(decisions, named)).as("the cause of a refused undo").isTrue();
@@ -135,9 +136,13 @@ final class RenamingModel {
       }
       assertThat(records(source)).as("the records after an undo").isEqualTo(latest.recordsBefore);
       checkDecisions(decisions, named);
-      follow(back);
+      follow(inverse(latest.table));
       undoable.remove(source);
     };
+  }
+
+  private static Map<String, String> inverse(Map<String, String> table) {
+    return table.keySet().stream().collect(Collectors.toMap(table::get, id -> id));
   }
 
   /** Whether a decision would name a record twice, or part records that others join. */

@@ -193,11 +193,9 @@ final class Renamer {
   private RenamingChange undoing(String dataset, List<Renaming> steps) {
     OverriddenIds.Answer named = overridden(dataset, steps);
     Map<String, String> ids = newIds(steps, named.ids());
-    List<String> givenBack = ids.keySet().stream().filter(id -> id.equals(ids.get(id))).toList();
-    if (!givenBack.isEmpty()) {
-      Overrides.liveIds(metadata, storage.files(), dataset, givenBack)
-          .forEach(id -> ids.put(id, id + UNDONE));
-    }
+    // The renaming moved every decision off an id that it freed. So those on it now mean another
+    // record, whether that one is live or not.
+    ids.replaceAll((id, next) -> id.equals(next) ? id + UNDONE : next);
     return new RenamingChange(steps, ids, named.position(), List.of());
   }
 

@@ -188,6 +188,21 @@ class RenamedLoadsTest extends DatasetsFixture {
   }
 
   @Test
+  void anUndoSetsADecisionAsideAgainThoughItsRecordDidNotComeBack() throws IOException {
+    dump("1,emma\n9,other\n", null);
+    decide("s:1", "s:9");
+    dump("1,ulysses\n2,emma\n9,other\n", "1,2\n");
+    decide("s:1", "s:9");
+    datasets.undo("d", "s", caller("first"));
+    assertThat(decisions(null)).containsExactly("s:1 s:9", "s:1 (undone) s:9");
+    dump("2,emma\n9,other\n", "1,2\n");
+    datasets.undo("d", "s", caller("second"));
+    assertThat(decisions(null)).containsExactly("s:1 s:9", "s:1 (undone) s:9");
+    dump("1,ulysses\n2,emma\n9,other\n", "1,2\n");
+    assertThat(decisions(null)).containsExactly("s:2 s:9", "s:1 s:9");
+  }
+
+  @Test
   void aCutDumpHoldsTheRestUnderTheirNewIds() throws IOException {
     dump(rows("", 0, 100), null);
     assertThat(dump(rows("n", 0, 95), table(0, 100)).held()).isEqualTo(5);
