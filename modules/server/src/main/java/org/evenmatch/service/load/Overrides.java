@@ -215,7 +215,7 @@ public final class Overrides {
   }
 
   /** Which of one or more ids are live now. It reads the batches of their whole range. */
-  static Set<String> liveIds(
+  private static Set<String> liveIds(
       Metadata metadata, FileSource files, String dataset, List<String> ids) {
     IdRange range =
         ids.stream()
