@@ -258,7 +258,14 @@ final class RaftNodeManager implements AutoCloseable {
       return earlier.state();
     }
     LockedState state = new LockedState();
-    LogSummary bootstrap = read(expected.name(), state);
+    LogSummary bootstrap;
+    try {
+      bootstrap = read(expected.name(), state);
+    } catch (Failure unreadable) {
+      // Otherwise this node would stay the only one that may start, and fail each time.
+      forget(expected.name());
+      throw unreadable;
+    }
     if (!bootstrap.equals(expected)) {
       correct(bootstrap);
       throw Failure.notNow("the log " + expected.name().folder() + " has changed");
@@ -266,6 +273,10 @@ final class RaftNodeManager implements AutoCloseable {
     byte[] encoded = state.encode();
     replayed = new Replayed(expected, encoded);
     return encoded;
+  }
+
+  private synchronized void forget(LogName log) {
+    summaries.remove(log);
   }
 
   private synchronized void correct(LogSummary summary) {

@@ -195,6 +195,21 @@ final class SlowReplayTest {
   }
 
   @Test
+  void aLogThatFailsItsReplayIsNotOfferedUntilItCanBeRead(@TempDir Path aside) throws IOException {
+    LogSummary whole = seal();
+    Path file = logFile("snapshot.1_1");
+    Path kept = Files.move(file, aside.resolve("kept"));
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+
+    assertThatThrownBy(() -> raftNode.replay(whole)).hasMessageContaining("cannot be read");
+    assertThatThrownBy(() -> raftNode.inspect(HELLO)).hasMessageContaining("cannot be read");
+
+    Files.delete(file);
+    Files.move(kept, file);
+    assertThat(raftNode.inspect(HELLO).logs()).containsExactly(whole);
+  }
+
+  @Test
   void aStartLooksAgainAtADamagedLog() throws IOException {
     LogSummary whole = seal();
     Path snapshot = logFile("snapshot.1_1");
