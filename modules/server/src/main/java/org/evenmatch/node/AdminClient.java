@@ -48,6 +48,7 @@ public final class AdminClient {
   private final String cluster;
   private final List<String> addresses;
   private final List<String> learned;
+  private final boolean recovering;
 
   public AdminClient(Path credentials, List<String> addresses) {
     this(credentials, "", addresses, List.of());
@@ -65,15 +66,21 @@ public final class AdminClient {
         new AdminCalls(Credentials.load(credentials, Role.NODE), Hello.of("").text()),
         cluster,
         addresses,
-        learned);
+        learned,
+        false);
   }
 
   private AdminClient(
-      AdminCalls calls, String cluster, List<String> addresses, List<String> learned) {
+      AdminCalls calls,
+      String cluster,
+      List<String> addresses,
+      List<String> learned,
+      boolean recovering) {
     this.calls = calls;
     this.cluster = cluster;
     this.addresses = addresses;
     this.learned = learned;
+    this.recovering = recovering;
     // Its calls must be readable whatever the version of the cluster.
     FormatVersion.awaitCluster();
   }
@@ -84,7 +91,16 @@ public final class AdminClient {
         calls,
         other,
         Stream.concat(addresses.stream(), more.stream()).distinct().toList(),
-        learned);
+        learned,
+        recovering);
+  }
+
+  /**
+   * A client that passes over another release at an address that it was not given. That may be a
+   * restored copy's original, and the node that forces a start looks at it itself.
+   */
+  AdminClient forRecovery() {
+    return new AdminClient(calls, cluster, addresses, learned, true);
   }
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
@@ -135,7 +151,8 @@ public final class AdminClient {
               try {
                 return calls.call(node, AdminService.STATUS, new Nothing(), ANSWER);
               } catch (Failure failure) {
-                if (failure.kind() == Failure.Kind.BAD_INPUT) {
+                if (failure.kind() == Failure.Kind.BAD_INPUT
+                    && (!recovering || addresses.contains(node))) {
                   refusal.set(failure);
                 }
                 throw failure;

@@ -67,8 +67,8 @@ public final class AdminRecovery {
   public AdminRecovery(AdminClient given, Duration waitForCallers, Consumer<String> notes) {
     this.notes = notes;
     this.waitForCallers = waitForCallers;
-    ClusterReport first = given.reportOfAll();
-    admin = given.of(meant(first), first.reached());
+    ClusterReport first = given.forRecovery().reportOfAll();
+    admin = given.forRecovery().of(meant(first), first.reached());
     report = admin.reportOfAll();
   }
 

@@ -125,6 +125,32 @@ final class AdminClientTest {
     }
   }
 
+  @Test
+  void aRecoveryLeavesAnotherReleaseAtAMembersAddressToTheNodes(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    Credentials credentials = Credentials.load(keys, Role.NODE);
+    try (TlsRpc copy = new TlsRpc(credentials, HOST, 0, HOST);
+        TlsRpc original = new TlsRpc(credentials, HOST, 0, HOST)) {
+      Peer self =
+          new Peer(new Member("a", "a", copy.address(), "", 1, 1), "a", true, true, false, 0);
+      Peer former =
+          new Peer(new Member("b", "b", original.address(), "", 1, 1), "b", true, true, false, 0);
+      copy.serve(AdminService.STATUS, _ -> status(self, Hello.of("c1"), true, self, former));
+      original.serve(
+          AdminService.STATUS,
+          _ -> {
+            throw Failure.badInput("run the same release");
+          });
+      AdminClient admin = new AdminClient(keys, List.of(copy.address()));
+      AdminClient both = admin.of("c1", List.of(original.address()));
+
+      assertThat(new AdminRecovery(admin, Duration.ZERO, _ -> {}).cluster()).isEqualTo("c1");
+      assertThatThrownBy(() -> new AdminRecovery(both, Duration.ZERO, _ -> {}))
+          .hasMessageContaining("run the same release");
+    }
+  }
+
   private static NodeStatus status(Peer self, Hello hello, boolean holdsLog, Peer... peers) {
     return new NodeStatus(
         self,
