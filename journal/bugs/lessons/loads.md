@@ -71,4 +71,5 @@ Entries:
 [sync-misreads-times-in-names](../sync-misreads-times-in-names.md),
 [empty-bucket-folder-stops-a-source](../empty-bucket-folder-stops-a-source.md),
 [same-dump-renames-again](../same-dump-renames-again.md),
-[undo-moves-an-override-to-another-book](../undo-moves-an-override-to-another-book.md).
+[undo-moves-an-override-to-another-book](../undo-moves-an-override-to-another-book.md),
+[second-undo-moves-an-override](../second-undo-moves-an-override.md).

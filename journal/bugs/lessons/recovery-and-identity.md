@@ -66,4 +66,6 @@ Entries:
 [recovery-passes-over-a-running-node](../recovery-passes-over-a-running-node.md),
 [two-old-disks-lose-a-confirmed-load](../two-old-disks-lose-a-confirmed-load.md),
 [recover-fails-in-the-charts-pod](../recover-fails-in-the-charts-pod.md),
-[forced-recovery-refused-at-an-old-address](../forced-recovery-refused-at-an-old-address.md).
+[forced-recovery-refused-at-an-old-address](../forced-recovery-refused-at-an-old-address.md),
+[unreadable-best-log-stops-the-restart](../unreadable-best-log-stops-the-restart.md),
+[older-original-blocks-a-copys-recovery](../older-original-blocks-a-copys-recovery.md).

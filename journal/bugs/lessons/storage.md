@@ -41,4 +41,5 @@ Entries:
 [failed-read-counts-as-a-damaged-log](../failed-read-counts-as-a-damaged-log.md),
 [failed-sync-of-a-full-segment](../failed-sync-of-a-full-segment.md),
 [flipped-bit-in-an-upload-is-confirmed](../flipped-bit-in-an-upload-is-confirmed.md),
-[read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md).
+[read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md),
+[healing-never-reaches-the-node-with-room](../healing-never-reaches-the-node-with-room.md).
