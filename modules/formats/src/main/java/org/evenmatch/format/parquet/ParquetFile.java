@@ -2,6 +2,7 @@ package org.evenmatch.format.parquet;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -47,6 +48,8 @@ final class ParquetFile implements Closeable {
       List<RowGroup> groups,
       NavigableSet<Long> starts,
       Map<Integer, ColumnHint> hints,
+      SparkCalendar calendar,
+      SparkCalendar int96Calendar,
       PandasFrame frame) {}
 
   /**
@@ -110,6 +113,8 @@ final class ParquetFile implements Closeable {
               .map(ColumnChunk::chunkStartOffset)
               .collect(Collectors.toCollection(TreeSet::new)),
           hints(metadata, schema.getColumnCount()),
+          SparkCalendar.of(metadata, false),
+          SparkCalendar.of(metadata, true),
           PandasFrame.of(metadata, reader.getFileMetaData().numRows()));
     } catch (IOException | RuntimeException e) {
       close();
@@ -207,7 +212,12 @@ final class ParquetFile implements Closeable {
           leaf,
           chunk.metaData(),
           map(chunk, views),
-          new ParquetTexts(leaf, layout.hints.get(column), isId ? hexIds : null, out));
+          new ParquetTexts(
+              leaf,
+              layout.hints.get(column),
+              leaf.type() == PhysicalType.INT96 ? layout.int96Calendar : layout.calendar,
+              isId ? hexIds : null,
+              out));
     }
   }
 

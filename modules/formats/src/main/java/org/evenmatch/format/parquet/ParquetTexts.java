@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -44,6 +43,7 @@ final class ParquetTexts {
   private final PhysicalType stored;
   private final @Nullable LogicalType type;
   private final @Nullable ColumnHint hint;
+  private final SparkCalendar calendar;
   private final boolean unsigned;
   private final byte[] digits = new byte[19];
 
@@ -53,9 +53,11 @@ final class ParquetTexts {
   ParquetTexts(
       ColumnSchema column,
       @Nullable ColumnHint hint,
+      SparkCalendar calendar,
       @Nullable Set<HexIds> hexIds,
       ParquetCells out) {
     this.hint = hint;
+    this.calendar = calendar;
     this.hexIds = hexIds;
     this.out = out;
     stored = column.type();
@@ -131,7 +133,7 @@ final class ParquetTexts {
   private void addOtherInteger(long value) {
     switch (type) {
       case LogicalType.DecimalType decimal -> add(BigDecimal.valueOf(value, decimal.scale()));
-      case LogicalType.DateType _ -> add(LocalDate.ofEpochDay(value).toString());
+      case LogicalType.DateType _ -> add(calendar.date(value).toString());
       case LogicalType.TimeType time -> {
         Duration length = Duration.of(value, unit(time.unit()));
         // fastparquet stores durations as times of day.
@@ -212,7 +214,9 @@ final class ParquetTexts {
     return Utf8Check.isValid(bytes, start, start + length);
   }
 
-  private void addTimestamp(Instant time, boolean utc) {
+  private void addTimestamp(Instant count, boolean utc) {
+    // Spark's times without a zone are always Gregorian.
+    Instant time = utc ? calendar.instant(count) : count;
     ZonedDateTime shown =
         time.atZone(
             utc && hint instanceof ColumnHint.DisplayZone(ZoneId zone) ? zone : ZoneOffset.UTC);

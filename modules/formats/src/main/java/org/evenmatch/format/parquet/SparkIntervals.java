@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Spark stores intervals as bare integers, and their types in a schema in the file's metadata. */
 final class SparkIntervals {
-  private static final String SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+  static final String SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
 
   private SparkIntervals() {}
 

@@ -1,5 +1,6 @@
 package org.evenmatch.format.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -314,5 +315,38 @@ class ParquetReaderTest {
     joined.writeBytes(written(List.of("c", "d")));
     assertThatThrownBy(() -> Loaded.withRejects("a.parquet", joined.toByteArray()))
         .hasMessageContaining("were joined");
+  }
+
+  /** Spark 4.1 wrote the first two files, and reads these values back. */
+  @Test
+  void sparksLegacyCalendarGivesTheDatesThatWereWritten() throws IOException {
+    assertThat(Loaded.records("a.parquet", resource("spark-legacy-dates.parquet")))
+        .containsExactly(
+            "0 day=[1455-02-23] local=[1455-02-23T12:30:00] time=[1455-02-23T17:26:02Z]",
+            "1 day=[1850-03-01] local=[1850-03-01T12:30:00] time=[1850-03-01T17:26:02Z]",
+            "2 day=[1999-12-31] local=[1999-12-31T12:30:00] time=[1999-12-31T17:30:00Z]");
+    assertThat(Loaded.records("a.parquet", resource("spark-legacy-int96.parquet")).getFirst())
+        .isEqualTo("0 day=[1455-02-23] local=[1455-02-23T12:30:00] time=[1455-02-23T12:30:00Z]");
+  }
+
+  @Test
+  void withoutTheLegacyKeySparksVersionNamesTheCalendar() throws IOException {
+    String file =
+        new String(resource("spark-legacy-dates.parquet"), ISO_8859_1)
+            .replace("legacyD", "legacyX");
+    assertThat(
+            Loaded.records("a.parquet", file.replace("4.1.2", "2.4.8").getBytes(ISO_8859_1))
+                .getFirst())
+        .contains("day=[1455-02-23]");
+    assertThat(Loaded.records("a.parquet", file.getBytes(ISO_8859_1)).getFirst())
+        .contains("day=[1455-03-04]");
+    Loaded unknown =
+        Loaded.withRejects(
+            "a.parquet",
+            file.replace("spark.version", "spark.versioX")
+                .replace("timeZone", "timeZonX")
+                .getBytes(ISO_8859_1));
+    assertThat(unknown.ids()).containsExactly("1", "2");
+    assertThat(unknown.rejects).singleElement().asString().contains("names no calendar");
   }
 }
