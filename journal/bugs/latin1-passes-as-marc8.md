@@ -20,4 +20,4 @@ that language's letters there is no longer proof of MARC-8. `latin2IsNotTakenFor
 same two bytes. The language cannot help with Latin-1 either: French `â` is MARC-8's acute, so most small French files would be refused.
 The loss is 5 of 1,352 one-record files from HathiTrust, and none of 135 with ten records.
 
-**Test.** `Marc8OrLatinTest.latin1ThatIsSpelledLikeMarc8IsRefused`, expected to fail.
+**Test.** `Marc8OrLatinTest.latin1ThatDeclaresMarc8AndIsValidMarc8KeepsItsTitle`, expected to fail. A record that [declares Unicode](latin1-that-declares-unicode.md) is refused.

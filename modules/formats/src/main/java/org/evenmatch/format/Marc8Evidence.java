@@ -13,9 +13,12 @@ public final class Marc8Evidence {
     OTHER
   }
 
-  /** The records with special characters, by their verdicts. */
-  public record Counts(long clear, long unclear, long unlikely, long rejected) {
-    public static final Counts NONE = new Counts(0, 0, 0, 0);
+  /** The spellings of a record that needs no other to bear it out. */
+  public static final long CERTAIN = -1;
+
+  /** The records with special characters, by their verdicts, and the clear ones' spellings. */
+  public record Counts(long clear, long unclear, long unlikely, long rejected, long spellings) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
 
     /** As {@link ReaderState#after}. */
     @Nullable Counts after(Counts assumed, Counts reached) {
@@ -26,7 +29,8 @@ public final class Marc8Evidence {
           clear + reached.clear - assumed.clear,
           unclear + reached.unclear - assumed.unclear,
           unlikely + reached.unlikely - assumed.unlikely,
-          rejected + reached.rejected - assumed.rejected);
+          rejected + reached.rejected - assumed.rejected,
+          spellings | reached.spellings);
     }
   }
 
@@ -47,22 +51,30 @@ public final class Marc8Evidence {
   private long unclear;
   private long unlikely;
   private long rejected;
+  private long spellings;
 
   public Marc8Evidence(Counts before) {
     clear = before.clear;
     unclear = before.unclear;
     unlikely = before.unlikely;
     rejected = before.rejected;
+    spellings = before.spellings;
   }
 
   public Counts counts() {
-    return new Counts(clear, unclear, unlikely, rejected);
+    return new Counts(clear, unclear, unlikely, rejected, spellings);
   }
 
-  /** Counts a record, and tells whether to read it as MARC-8 for now. */
-  public boolean admits(Verdict verdict) {
+  /**
+   * Counts a record, and tells whether to read it as MARC-8 for now.
+   *
+   * @param signs {@link #CERTAIN}, or if its leader declares Unicode, a bit for the hash of each
+   *     spelling that shows MARC-8
+   */
+  public boolean admits(Verdict verdict, long signs) {
     if (verdict == Verdict.MARC8) {
       clear++;
+      spellings |= signs;
     } else if (verdict == Verdict.UNCLEAR) {
       unclear++;
     } else if (verdict == Verdict.UNLIKELY && clear >= CLEAR_TO_WAIT) {
@@ -76,11 +88,22 @@ public final class Marc8Evidence {
 
   /** The admitted records that need the others to vouch for them. */
   public long guesses() {
-    return unclear + unlikely;
+    return unclear + unlikely + (restsOnOneWord() ? 1 : 0);
+  }
+
+  /** Whether the spellings of further records make no difference. */
+  public boolean hasSeveralSpellings() {
+    return Long.bitCount(spellings) > 1;
+  }
+
+  /** One rare word of Latin-1, however often it comes, cannot outweigh the leaders. */
+  private boolean restsOnOneWord() {
+    return Long.bitCount(spellings) == 1;
   }
 
   public boolean bearsOutGuesses() {
-    return clear * UNCLEAR_FOR_EACH_CLEAR >= unclear
+    return !restsOnOneWord()
+        && clear * UNCLEAR_FOR_EACH_CLEAR >= unclear
         && clear >= CLEAR_FOR_EACH_UNLIKELY * unlikely + CLEAR_FOR_EACH_REJECTED * rejected;
   }
 }

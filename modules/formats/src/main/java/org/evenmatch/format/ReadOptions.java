@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * How to read the files of a batch. A null leaves the choice to the file.
  *
  * @param source goes before every id, with a colon
- * @param encoding a Java charset name, or {@code marc8} for ISO 2709 files
+ * @param encoding a name that {@link Encodings} knows, or {@code marc8} for ISO 2709 files
  * @param delimiter one character or {@code tab}
  * @param skipRows the lines above a table's header
  * @param oaiPrefix what stands before the id in an OAI-PMH identifier; for the id {@code oai-end}
  * @param prefixedIds the caller's word that a record which is loaded without a source belongs to
- *     the source whose name begins its id
+ *     the source whose name begins its id; with a source, such an id gets no second prefix
  * @param partitions what a folder such as {@code v=2.0} names, where the files do not tell
  * @param laterWins the caller's word that a file may displace most of an earlier one
  * @param suppressed a subfield and a value, as in {@code 942$n=1}, that make a MARC record a
@@ -293,9 +293,7 @@ public record ReadOptions(
 
   public Charset charset() {
     try {
-      return encoding == null
-          ? StandardCharsets.UTF_8
-          : Charset.forName(encoding.replaceFirst("(?i)^latin-", "latin"));
+      return encoding == null ? StandardCharsets.UTF_8 : Encodings.named(encoding);
     } catch (IllegalArgumentException e) {
       throw Failure.badInput(
           "unknown --encoding '" + encoding + "'; try utf-8, utf-16le, latin1 or windows-1252");

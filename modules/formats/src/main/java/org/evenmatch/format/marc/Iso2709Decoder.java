@@ -122,12 +122,12 @@ final class Iso2709Decoder {
                 + tag
                 + " is not valid "
                 + charset
-                + "; leave out --encoding, or name another");
+                + "; leave out --encoding, or name another, such as windows-1252");
       }
       if (broken || text.length() != layout.length(field)) {
         plain = false;
         brokenTag = broken ? tag : brokenTag;
-        utf8Lead += utf8Lead(text, broken);
+        utf8Lead += utf8Lead(text, broken, record);
       }
       escapes |= text.indexOf(ESCAPE) >= 0;
       lostEscapes |= text.contains(LOST_ESCAPE);
@@ -156,23 +156,28 @@ final class Iso2709Decoder {
   private MarcRecord convert(
       byte[] bytes, Iso2709Layout layout, MarcRecord ascii, boolean escapes, boolean lostEscapes) {
     boolean certain = marc8 || escapes || lostEscapes;
-    Verdict verdict =
+    Marc8Detector signs =
         certain
-            ? Verdict.MARC8
-            : verdict(
+            ? null
+            : signs(
                 bytes,
                 layout,
                 ascii,
                 field ->
                     layout.key(field) != MarcRecord.UNUSED
                         && !unjudged.contains(layout.tag(bytes, field)));
-    if (verdict != null && !tally.admits(verdict)) {
+    if (certain
+        ? !tally.admits(Verdict.MARC8, Marc8Evidence.CERTAIN)
+        : signs != null && !admits(signs, ascii)) {
       throw Marc8Fields.notMarc8();
     }
     MarcRecord converted =
         converter().convertUsed(bytes, layout, escapes || lostEscapes, lostEscapes);
-    if (!certain && hasUndefinedBytes(converted)) {
+    if (!certain && has(UNDEFINED_BYTE, converted)) {
       throw Marc8Fields.notMarc8();
+    }
+    if (has("\0", converted) && !has("\0", ascii)) {
+      throw new BadRecord("text behind an escape has bytes that MARC-8 does not define");
     }
     return converted;
   }
@@ -185,17 +190,26 @@ final class Iso2709Decoder {
     if (Marc8Fields.hasEscapes(bytes, layout)) {
       return true;
     }
-    Verdict verdict =
-        verdict(
+    Marc8Detector signs =
+        signs(
             bytes,
             layout,
             ascii,
             field -> !Utf8Check.isValid(bytes, layout.start(field), layout.end(field)));
-    boolean labelled = ascii.leader(9) != 'a';
-    return verdict == null
+    boolean labelled = !declaresUnicode(ascii);
+    return signs == null
         ? labelled
-        : (verdict == Verdict.MARC8 || (labelled && verdict == Verdict.UNCLEAR))
-            && tally.admits(verdict);
+        : (signs.verdict() == Verdict.MARC8 || (labelled && signs.verdict() == Verdict.UNCLEAR))
+            && admits(signs, ascii);
+  }
+
+  private boolean admits(Marc8Detector signs, MarcRecord record) {
+    return tally.admits(
+        signs.verdict(), declaresUnicode(record) ? signs.spellings() : Marc8Evidence.CERTAIN);
+  }
+
+  private static boolean declaresUnicode(MarcRecord record) {
+    return record.leader(9) == 'a';
   }
 
   /**
@@ -210,7 +224,7 @@ final class Iso2709Decoder {
       if (isMarc8
           && (Utf8Check.isAscii(bytes, layout.start(field), layout.end(field))
               ? text.indexOf(ESCAPE) >= 0 || Marc8Fields.mayLackEscapes(text)
-              : marc8 || utf8Lead(text, broken) <= 0)) {
+              : marc8 || utf8Lead(text, broken, original) <= 0)) {
         boolean spelled = text.contains(UNDEFINED_BYTE);
         text = converter().content(bytes, layout, field, stripped);
         broken = text.indexOf(UNDECODED) >= 0 || (!spelled && text.contains(UNDEFINED_BYTE));
@@ -241,8 +255,14 @@ final class Iso2709Decoder {
         bytes, layout.start(field), layout.end(field), charset == null ? UTF_8 : charset);
   }
 
-  /** By how many the valid special characters outnumber the others. */
-  private static int utf8Lead(String text, boolean broken) {
+  /**
+   * By how many the valid special characters outnumber the others. A script in MARC-8's upper half
+   * is often valid by chance.
+   */
+  private static int utf8Lead(String text, boolean broken, MarcRecord record) {
+    if ((broken || !declaresUnicode(record)) && Marc8Converter.designatesUpperHalf(text)) {
+      return -text.length();
+    }
     return text.chars().map(c -> broken && c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
   }
 
@@ -256,7 +276,7 @@ final class Iso2709Decoder {
   }
 
   /** Null if the chosen fields read the same either way. */
-  private static @Nullable Verdict verdict(
+  private static @Nullable Marc8Detector signs(
       byte[] bytes, Iso2709Layout layout, MarcRecord ascii, IntPredicate chosen) {
     Marc8Detector signs = new Marc8Detector(MarcFields.language(ascii.control(8)));
     boolean judged = false;
@@ -267,14 +287,12 @@ final class Iso2709Decoder {
         signs.add(SUBFIELD_CODE.matcher(layout.text(bytes, field, ISO_8859_1)).replaceAll(" "));
       }
     }
-    return judged ? signs.verdict() : null;
+    return judged ? signs : null;
   }
 
-  private static boolean hasUndefinedBytes(MarcRecord record) {
+  private static boolean has(String text, MarcRecord record) {
     return IntStream.range(0, record.firstSubfield(record.fields()))
         .anyMatch(
-            at ->
-                ByteSearch.contains(
-                    record.bytes(), UNDEFINED_BYTE, record.start(at), record.end(at)));
+            at -> ByteSearch.contains(record.bytes(), text, record.start(at), record.end(at)));
   }
 }

@@ -1,9 +1,11 @@
 package org.evenmatch.format.marc;
 
 import java.io.ByteArrayInputStream;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +31,8 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   private static final Pattern PARTED_REFERENCE = Pattern.compile("&(\\p{M}++)(#x\\p{XDigit}++;)");
 
   /** The escapes to Cyrillic and to Chinese, Japanese and Korean. */
-  private static final Pattern TO_SCRIPT_WITH_BAR = Pattern.compile("\\e(?:([(,]N)|[(,]?\\$)");
+  private static final Pattern TO_SCRIPT_WITH_BAR =
+      Pattern.compile("\\e(?:([(,]N)|[(,]?\\$(?![)-]))");
 
   private static final Pattern CUT_CHARACTER =
       Pattern.compile("\\e\\$,?1(?:[^\\e\\x1F]{3})*+[^\\e\\x1F]{1,2}\\x1F");
@@ -39,7 +42,14 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
       Pattern.compile("^[^\\e]*+(?=\\e)|\\e(?![(,]?\\$|[)-])[^\\e]*+");
 
   /** The escapes that change only what the bytes over 0x7F mean. */
-  private static final Pattern TO_UPPER_HALF = Pattern.compile("\\e[)-]");
+  private static final Pattern TO_UPPER_HALF = Pattern.compile("\\e\\$?[)-]");
+
+  /** marc4j has one width for both halves, so it cannot mend text that mixes them. */
+  private static final Pattern MIXED_WIDTHS =
+      Pattern.compile("\\e\\$[)-]|\\e\\$,?1[^\\e]*+\\e[)-]");
+
+  /** Printable ASCII, from a character that may start a reference. */
+  private static final Pattern MAY_REFER = Pattern.compile("[&<\\\\][ -~]*+");
 
   private final Feed feed;
   private final Ending ansel = new Ending(this);
@@ -73,6 +83,10 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   String text(String raw) {
     if (raw.chars().allMatch(c -> c < 0x80 && c != ESCAPE)) {
       return raw;
+    }
+    String sound = Marc8Text.of(raw);
+    if (sound != null) {
+      return sound;
     }
     try {
       ansel.setTranslateNCR(false);
@@ -120,6 +134,10 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
 
   static boolean hasScriptWithBar(String raw) {
     return TO_SCRIPT_WITH_BAR.matcher(raw).find();
+  }
+
+  static boolean designatesUpperHalf(String raw) {
+    return TO_UPPER_HALF.matcher(raw).find();
   }
 
   /** Nobody reads the list of what was mended. */
@@ -185,17 +203,30 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     }
   }
 
-  /** marc4j cuts a numeric reference to 16 bits, so a wider one is given to it as two halves. */
+  /** Of sound text with escapes, marc4j sees only the references. */
   @Override
   public String getMarc8Conversion(
       byte[] bytes, AnselToUnicode converter, boolean permissive, Record record, boolean doNcr) {
-    String narrow =
-        WIDE_REFERENCE
-            .matcher(new String(bytes, StandardCharsets.ISO_8859_1))
-            .replaceAll(Marc8Converter::halves);
     ansel.setTranslateNCR(converter.shouldTranslateNCR());
-    return super.getMarc8Conversion(
-        narrow.getBytes(StandardCharsets.ISO_8859_1), ansel, permissive, record, doNcr);
+    // marc4j cuts a numeric reference to 16 bits, so a wider one is given to it as two halves.
+    UnaryOperator<String> mended =
+        text ->
+            super.getMarc8Conversion(
+                WIDE_REFERENCE
+                    .matcher(text)
+                    .replaceAll(Marc8Converter::halves)
+                    .getBytes(StandardCharsets.ISO_8859_1),
+                ansel,
+                permissive,
+                record,
+                doNcr);
+    String raw = new String(bytes, StandardCharsets.ISO_8859_1);
+    String sound = raw.indexOf(ESCAPE) < 0 ? null : Marc8Text.of(raw);
+    return sound == null
+        ? mended.apply(raw)
+        : MAY_REFER
+            .matcher(sound)
+            .replaceAll(ascii -> Matcher.quoteReplacement(mended.apply(ascii.group())));
   }
 
   private static String halves(MatchResult reference) {
@@ -238,6 +269,9 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
 
     @Override
     public String convert(char[] text) {
+      if (MIXED_WIDTHS.matcher(CharBuffer.wrap(text)).find()) {
+        throw new IllegalArgumentException("faulty text in sets of both widths");
+      }
       stepsLeft = 3L * text.length;
       return super.convert(text);
     }

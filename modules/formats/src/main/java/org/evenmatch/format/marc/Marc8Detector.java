@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
 
 /**
@@ -52,6 +54,9 @@ final class Marc8Detector {
           // Capitals and signs that would be degrees, litres, sharps and flats.
           "[ÀÁÂÃÄÈ][a-z]|\\bÇ[a-z]|© ?[0-9]|[É-ßüýÿ]");
 
+  /** Of those, what no word of Latin-1 has: ©, ℗ or £ before a number, and a mark on a capital. */
+  private static final Pattern NO_WORD = anyOf("(?<![A-Za-zÀ-þ])([ÂÃ¹][0-9]|[à-þ][A-Z])");
+
   /** In Latin-2: ą or ń before a vowel or a mark, and ą after a, o or y or at a word's start. */
   private static final Pattern NOT_POLISH =
       anyOf("±[aeiouyâñ]|ñ[ae]", "(?<=[aoy])±|(?<![A-Za-z¡-þ])[±¡]");
@@ -70,6 +75,7 @@ final class Marc8Detector {
   /** The bytes that prove nothing, as the record's language may be spelled with them. */
   private final String ownLetters;
 
+  private long spellings;
   private int only;
   private int against;
   private boolean hasSigns;
@@ -93,11 +99,23 @@ final class Marc8Detector {
             ownLetters.indexOf(field.charAt(i)) >= 0
                 && !notPolish.region(i, field.length()).lookingAt();
         only += own ? 0 : 1;
+        spellings |= own ? 0 : spelling(field, i);
         hasSigns = true;
       } else if (onlyLatin.region(i, field.length()).lookingAt()) {
         against++;
       }
     }
+  }
+
+  /** The signs of MARC-8 so far, for {@link Marc8Evidence#admits}. */
+  long spellings() {
+    return spellings;
+  }
+
+  private static long spelling(String field, int at) {
+    return NO_WORD.matcher(field).useTransparentBounds(true).region(at, field.length()).lookingAt()
+        ? Marc8Evidence.CERTAIN
+        : 1L << HashCommon.mix(field.substring(at, Math.min(at + 2, field.length())).hashCode());
   }
 
   Verdict verdict() {

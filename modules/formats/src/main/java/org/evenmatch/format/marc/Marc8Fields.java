@@ -148,7 +148,7 @@ final class Marc8Fields {
 
   static BadRecord notMarc8() {
     return new BadRecord(
-        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding latin1, --encoding latin2 or --encoding marc8");
+        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding windows-1252, --encoding latin1, --encoding latin2 or --encoding marc8");
   }
 
   /**

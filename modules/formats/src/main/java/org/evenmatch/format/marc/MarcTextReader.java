@@ -3,9 +3,7 @@ package org.evenmatch.format.marc;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.Objects;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.WorkingMemory;
@@ -15,8 +13,6 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.input.LineReader;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
-import org.marc4j.Mrk8TranslationTable;
-import org.marc4j.converter.impl.AnselToUnicode;
 
 /**
  * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A record ends only
@@ -29,16 +25,8 @@ public final class MarcTextReader {
 
   private static final Pattern LENGTH = Pattern.compile("[0-9]{5}");
 
-  /** A number in braces is text, but for the bytes that mark what sorting skips. */
-  private static final Pattern MNEMONIC = Pattern.compile("\\{(?:8[89]|(?![0-9]+})\\w{2,10})}");
-
-  /** In MARC-8 a mark stands before its letter or sign, as in "{acute}e". */
-  private static final Pattern MNEMONICS =
-      Pattern.compile("(?:" + MNEMONIC + "){1,8}(?:&#x\\p{XDigit}++;|[ -z&&[^\\\\]])?");
-
-  /** MARC-8's subscripts, superscripts and Greek symbols. */
-  private static final Pattern SMALL_SET =
-      Pattern.compile("\\{esc}(?:[bp][-+()0-9]++|g[abc]++)\\{esc}s");
+  /** What the tag 000 has if it is a leader: a length or its place, a status and a type. */
+  private static final Pattern LEADER = Pattern.compile("[0-9\\\\\\h*-]{0,8}[a-z]{2}[^$]{0,24}");
 
   /** Where a record was cut inside a line, and another file's first record follows. */
   private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");
@@ -49,16 +37,6 @@ public final class MarcTextReader {
   /** The leader, and the terminators of the directory and the record. */
   private static final int RECORD_FRAME = MarcLeader.LENGTH + 2;
 
-  /** The letters that MARC-8 gained after marc4j's table was made, with their bytes. */
-  private static final Map<String, String> NEWER_MNEMONICS =
-      Map.of("{szlig}", "\u00C7", "{eszett}", "\u00C7", "{euro}", "\u00C8");
-
-  static {
-    // marc4j fills its table on first use, without a lock.
-    Mrk8TranslationTable.fromMrk8("{acute}");
-  }
-
-  private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
   private final MarcRecords marc;
   private final WorkingMemory memory = new WorkingMemory("reading the largest MARC record");
@@ -156,7 +134,9 @@ public final class MarcTextReader {
   private void addLine(String line, LineReader lines) {
     Matcher field = FIELD.matcher(line);
     String tag = field.matches() ? field.group(1) : "";
-    if (isLeader(tag)) {
+    String data = tag.isEmpty() || field.group(2) == null ? "" : field.group(2);
+    boolean leader = isLeader(tag, data);
+    if (leader) {
       endRecord();
     }
     boolean first = record == null;
@@ -169,10 +149,11 @@ public final class MarcTextReader {
     if (tag.isEmpty()) {
       throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
     }
-    String data = field.group(2) == null ? "" : field.group(2);
-    lacking =
-        isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
-    if (isLeader(tag)) {
+    if (tag.equals("000") && !leader) {
+      throw new BadRecord(lines.position() + " has the tag 000, but is no leader");
+    }
+    lacking = leader ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    if (leader) {
       open.setLeader(MarcLeader.repaired(data.replace('\\', ' ')));
     }
     if (first && !open.hasLeader()) {
@@ -186,13 +167,19 @@ public final class MarcTextReader {
       throw new BadRecord("a second record with no leader runs into it before " + lines.position());
     }
     lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.has(MarcRecord.CONTROL + 1);
-    if (!isLeader(tag)) {
+    if (!leader) {
       addField(open, tag, data);
     }
   }
 
-  private static boolean isLeader(String tag) {
-    return tag.equalsIgnoreCase("LDR") || tag.equals("000");
+  /** Some systems tag the leader 000, and others a field, which must not cut its record. */
+  private boolean isLeader(String tag, String data) {
+    if (!tag.equals("000")) {
+      return tag.equalsIgnoreCase("LDR");
+    }
+    return record == null
+        || (afterBlank && !data.contains("$"))
+        || (LEADER.matcher(data).matches() && MarcLeader.repaired(data.replace('\\', ' ')) != null);
   }
 
   private static int statedLength(String leader) {
@@ -202,7 +189,7 @@ public final class MarcTextReader {
 
   /** About the size of a field's text in ISO 2709, where a mnemonic is one byte. */
   private static int bytes(String data) {
-    return (data.indexOf('{') < 0 ? data : MNEMONIC.matcher(data).replaceAll("?"))
+    return (data.indexOf('{') < 0 ? data : Mnemonics.ONE.matcher(data).replaceAll("?"))
         .getBytes(StandardCharsets.UTF_8)
         .length;
   }
@@ -236,11 +223,7 @@ public final class MarcTextReader {
    */
   private String text(String spelled, boolean used) {
     try {
-      return spelled.indexOf('{') < 0
-          ? spelled
-          : MNEMONICS
-              .matcher(SMALL_SET.matcher(spelled).replaceAll(this::inSmallSet))
-              .replaceAll(this::named);
+      return spelled.indexOf('{') < 0 ? spelled : Mnemonics.text(spelled);
     } catch (BadRecord e) {
       if (used) {
         throw e;
@@ -248,22 +231,6 @@ public final class MarcTextReader {
       Objects.requireNonNull(record).markLossy();
       return spelled;
     }
-  }
-
-  private String inSmallSet(MatchResult stretch) {
-    return Matcher.quoteReplacement(marc8.convert(stretch.group().replace("{esc}", "\u001B")));
-  }
-
-  private String named(MatchResult mnemonics) {
-    String spelled = mnemonics.group();
-    for (Map.Entry<String, String> newer : NEWER_MNEMONICS.entrySet()) {
-      spelled = spelled.replace(newer.getKey(), newer.getValue());
-    }
-    String bytes = Mrk8TranslationTable.fromMrk8(spelled);
-    if (bytes.indexOf('\u001B') >= 0) {
-      throw new BadRecord("the record spells another script with {esc}; save the file as UTF-8");
-    }
-    return Matcher.quoteReplacement(Marc8Converter.withWholeReferences(marc8.convert(bytes)));
   }
 
   private MarcRecord open(LineReader lines) {

@@ -108,7 +108,8 @@ final class UnchangedRecords {
 
   /** Returns false if the record must be parsed after all, for a message that names its place. */
   private boolean pass(Known record) {
-    if (record.verdict() == Verdict.UNCLEAR && tally.guesses() == 0) {
+    if ((record.verdict() == Verdict.UNCLEAR && tally.guesses() == 0)
+        || (record.verdict() == Verdict.MARC8 && !tally.hasSeveralSpellings())) {
       return false;
     }
     if (!marc.addUnparsed(record.id(), with(record.digest(), record.verdict()))) {
@@ -116,7 +117,7 @@ final class UnchangedRecords {
     }
 
     if (record.verdict() != null) {
-      tally.admits(record.verdict());
+      tally.admits(record.verdict(), 0);
     }
     parser.pass();
     return true;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.XmlStreamReader;
+import org.evenmatch.format.Encodings;
 import org.evenmatch.format.input.UndecodedBytes;
 import org.evenmatch.format.input.UnpackedInput;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ final class XmlSource extends Reader {
             .setCharset(StandardCharsets.UTF_8)
             .setLenient(true)
             .get()) {
-      return Charset.forName(sample.getEncoding());
+      return Encodings.named(sample.getEncoding());
     } catch (UnsupportedEncodingException e) {
       throw e;
     } catch (IOException _) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.junit.jupiter.api.Test;
@@ -196,8 +197,13 @@ class Marc8OrLatinTest {
   }
 
   @Test
+  @KnownIssue(value = "it has the bytes of sound MARC-8", failsAt = "title")
+  void latin1ThatDeclaresMarc8AndIsValidMarc8KeepsItsTitle() throws IOException {
+    assertThat(read(latin1("Tâoism")).getFirst()).as("title").contains("Tâoism");
+  }
+
+  @Test
   void latin1ThatIsSpelledLikeMarc8NeedsItsEncodingNamed() throws IOException {
-    assertThat(read(latin1("Tâoism")).getFirst()).contains("Tóism");
     assertThat(Loaded.records("a.mrc", latin1("Tâoism"), "source", "s", "encoding", "latin1"))
         .singleElement()
         .asString()
@@ -209,5 +215,24 @@ class Marc8OrLatinTest {
   void whatPolishCannotSpellInLatin2ShowsMarc8(String title) throws IOException {
     Record book = MarcSamples.book("1", "008 " + " ".repeat(35) + "pol", "245 10$a" + title);
     assertThat(read(MarcSamples.marc8(book))).isEqualTo(read(MarcSamples.utf8(book)));
+  }
+
+  @Test
+  void oneSpellingDoesNotOutweighLeadersThatDeclareUnicode() throws IOException {
+    assertThatThrownBy(() -> read(declaringUnicode(latin1("Tâoism"), latin1("Tâoists of Tâo"))))
+        .hasMessageContainingAll("record 1", "--encoding latin1", "--encoding marc8");
+    assertThat(read(declaringUnicode(marc8("Müller"), marc8("García"))))
+        .containsExactly(clean("Müller").getFirst(), clean("García").getFirst());
+    assertThat(read(declaringUnicode(marc8("López"), marc8("中國"))))
+        .startsWith(clean("López").getFirst());
+  }
+
+  private static byte[] declaringUnicode(byte[]... records) {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (byte[] record : records) {
+      record[9] = 'a';
+      file.writeBytes(record);
+    }
+    return file.toByteArray();
   }
 }

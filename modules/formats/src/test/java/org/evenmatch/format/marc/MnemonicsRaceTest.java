@@ -14,9 +14,9 @@ class MnemonicsRaceTest {
   /** Threads that race to fill the table see it half full, so it must be full before any reads. */
   @Test
   void theTableIsFullOnceTheReaderIsLoaded() throws IOException, ReflectiveOperationException {
-    URL[] code = {place(MarcTextReader.class), place(Mrk8TranslationTable.class)};
+    URL[] code = {place(Mnemonics.class), place(Mrk8TranslationTable.class)};
     try (URLClassLoader fresh = new URLClassLoader(code, ClassLoader.getPlatformClassLoader())) {
-      Class.forName(MarcTextReader.class.getName(), true, fresh);
+      Class.forName(Mnemonics.class.getName(), true, fresh);
       Field table =
           fresh.loadClass(Mrk8TranslationTable.class.getName()).getDeclaredField("mrk8Map");
       table.setAccessible(true);
