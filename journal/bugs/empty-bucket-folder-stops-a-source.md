@@ -10,4 +10,4 @@
 
 **Test.** `BucketFilesTest.aFolderWithoutObjectsIsEmpty`.
 
-**Cost.** `sync` cannot tell a misspelled folder in a bucket from an empty one.
+**Cost.** `sync` then [took a misspelled folder for an empty one](misspelled-bucket-folder-passes-as-empty.md).

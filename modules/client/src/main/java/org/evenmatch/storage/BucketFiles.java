@@ -78,6 +78,8 @@ public final class BucketFiles extends FileSystemProvider {
   /** Under BUCKET/KEY. */
   private final NavigableMap<String, ObjectStore.Entry> objects = new TreeMap<>();
 
+  private boolean traceless;
+
   private BucketFiles(BucketStore store) {
     this.store = store;
   }
@@ -94,6 +96,7 @@ public final class BucketFiles extends FileSystemProvider {
     }
     if (url.isFolder() && found.isEmpty()) {
       // A bucket has no trace of a folder whose files have all gone.
+      files.traceless = true;
       found.add(new ObjectStore.Entry(url.key(), 0, ""));
     }
     found.forEach(object -> files.objects.put(url.bucket() + "/" + object.key(), object));
@@ -108,6 +111,11 @@ public final class BucketFiles extends FileSystemProvider {
     }
     return new BucketPath(
         files.system, (url.bucket() + "/" + url.key()).replaceFirst("/\\z", ""), true);
+  }
+
+  /** Whether it is a bucket's folder without any object, which may be emptied or misspelled. */
+  public static boolean isTraceless(Path opened) {
+    return opened.getFileSystem().provider() instanceof BucketFiles files && files.traceless;
   }
 
   /** The names in a folder. The character 0 follows the slash. */

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.feed.Feed;
+import org.evenmatch.client.feed.FeedFiles;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.input.InputFolders;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -221,5 +224,27 @@ final class BucketFilesTest {
 
   private Path open(String key) throws IOException {
     return BucketFiles.open(bucket.store(""), new BucketUrl("bucket", key));
+  }
+
+  @Test
+  void aFeedTellsAnEmptiedFolderFromAMisspelledOne() throws IOException {
+    Map<String, String> marks = new HashMap<>();
+    bucket.put("changes/1.csv", "id\n1\n");
+    marks.putAll(feed("changes/", "changes/").next(marks).orElseThrow().marks());
+
+    assertThat(feed("changes/", "emptied/").next(marks)).isEmpty();
+    assertThatThrownBy(() -> feed("chagnes/", "chagnes/").next(marks))
+        .hasMessageContaining("s3://bucket/chagnes/: no such folder");
+    bucket.put("new/.keep", "");
+    assertThat(feed("new/", "new/").next(marks)).isEmpty();
+  }
+
+  /** The feed of one key, with the objects that lie under another. */
+  private FeedFiles feed(String key, String listed) throws IOException {
+    Map<Feed.Kind, String> folders = Map.of(Feed.Kind.CHANGES, "s3://bucket/" + key);
+    Path folder = open(listed);
+    return new FeedFiles(
+            new Feed("s", folders, null, null, ReadOptions.DEFAULT, Map.of(), null, null, null))
+        .list(_ -> folder);
   }
 }

@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,12 +19,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.feed.Feed.Kind;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.input.NaturalOrder;
 import org.evenmatch.format.input.WatchedFile;
+import org.evenmatch.storage.BucketFiles;
+import org.evenmatch.storage.BucketUrl;
 
 /**
  * Tells which files of a source's folders are still to be loaded.
@@ -75,6 +80,7 @@ public final class FeedFiles {
 
   private final Feed feed;
   private final Map<String, Hashed> hashes = new HashMap<>();
+  private final Set<Kind> traceless = EnumSet.noneOf(Kind.class);
   private List<FeedFile> files = List.of();
   private Set<String> present = Set.of();
   private boolean dated;
@@ -92,6 +98,7 @@ public final class FeedFiles {
   /** Starts over with the files that the folders have now. */
   public FeedFiles list(Function<String, Path> opener) throws IOException {
     files = new ArrayList<>();
+    traceless.clear();
     for (Kind kind : Kind.values()) {
       List<FeedFile> found = files(kind, opener);
       files.addAll(kind == Kind.DUMPS && !found.isEmpty() ? List.of(found.getLast()) : found);
@@ -131,9 +138,12 @@ public final class FeedFiles {
       InputFolders.requireReadable(folder);
       return List.of(FeedFile.of(kind, folder, feed.order()));
     }
+    if (BucketFiles.isTraceless(folder)) {
+      traceless.add(kind);
+    }
     try (Stream<Path> all = Files.list(folder)) {
       return sorted(
-          all.filter(file -> !Files.isDirectory(file) && counts(String.valueOf(file.getFileName())))
+          all.filter(file -> !Files.isDirectory(file) && counts(folder, file))
               .map(file -> FeedFile.of(kind, file, feed.order())),
           file ->
               String.join(
@@ -144,8 +154,30 @@ public final class FeedFiles {
     }
   }
 
-  private static boolean counts(String name) {
-    return InputFolders.holdsRecords(name) && !name.endsWith(".part") && !name.endsWith(".tmp");
+  private static boolean counts(Path folder, Path file) {
+    return !file.toString().endsWith(".part")
+        && !file.toString().endsWith(".tmp")
+        && Uncheck.apply(InputFolders::holdsRecords, folder, file);
+  }
+
+  /** Only its past tells a bucket's emptied folder from a misspelled one. */
+  private void requireKnownFolders(Map<String, String> marks) {
+    for (Kind kind : traceless) {
+      if (!address(kind).equals(marks.get(folderMark(kind)))) {
+        throw Failure.badInput(
+            ("%s: no such folder, as it has no object and no file was loaded from it; if the name is"
+                    + " right, put an empty object .keep into it")
+                .formatted(feed.folders().get(kind)));
+      }
+    }
+  }
+
+  private String address(Kind kind) {
+    return FeedMarks.of(String.valueOf(feed.folders().get(kind)));
+  }
+
+  private static String folderMark(Kind kind) {
+    return FeedMarks.FOLDER + kind.name().toLowerCase(Locale.ROOT);
   }
 
   private static List<FeedFile> sorted(Stream<FeedFile> files, Function<FeedFile, String> key) {
@@ -158,6 +190,7 @@ public final class FeedFiles {
 
   /** The next file that these marks lack. The marks have the oldest first. */
   public Optional<Due> next(Map<String, String> marks) throws IOException {
+    requireKnownFolders(marks);
     Map<String, Mark> loaded = new HashMap<>();
     marks.keySet().forEach(name -> loaded.put(name, Mark.of(marks, name)));
     long lastTurn = loaded.values().stream().mapToLong(Mark::turn).max().orElse(0);
@@ -303,6 +336,10 @@ public final class FeedFiles {
     if (file.kind() != Kind.DELETIONS && isMarc(file) != marks.containsKey(FeedMarks.MARC)) {
       step.put(FeedMarks.MARC, isMarc(file) ? "1" : "");
     }
+    if (BucketUrl.isOne(String.valueOf(feed.folders().get(file.kind())))
+        && !address(file.kind()).equals(marks.get(folderMark(file.kind())))) {
+      step.put(folderMark(file.kind()), address(file.kind()));
+    }
     List<String> gone = changes(marks).filter(name -> !present.contains(name)).toList();
     gone.stream()
         .limit(Math.clamp(gone.size() + 1L - MARKS_KEPT, 0, FORGOTTEN_AT_ONCE))
@@ -313,7 +350,8 @@ public final class FeedFiles {
   /** The names of the marks of changes and deletions. */
   private static Stream<String> changes(Map<String, String> marks) {
     return marks.keySet().stream()
-        .filter(name -> !name.equals(FeedMarks.HOLDING) && !name.equals(FeedMarks.MARC));
+        .filter(name -> !name.equals(FeedMarks.HOLDING) && !name.equals(FeedMarks.MARC))
+        .filter(name -> !name.startsWith(FeedMarks.FOLDER));
   }
 
   private Hashed hashed(Path file) throws IOException {

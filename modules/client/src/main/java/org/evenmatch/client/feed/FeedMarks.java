@@ -15,6 +15,9 @@ final class FeedMarks {
   /** The name of the mark that says that its latest file of records was MARC. */
   static final String MARC = "marc";
 
+  /** Starts the name of a mark that says at which address a bucket's folder has had objects. */
+  static final String FOLDER = "folder-";
+
   private FeedMarks() {}
 
   static long hash(String text) {

@@ -37,6 +37,14 @@ class FeedFilesTest {
   }
 
   @Test
+  void notesAreLeftOutAsInALoad() throws IOException {
+    put(Kind.CHANGES, "Made by the library.\n", "README", "about.md");
+    assertThat(due()).isEmpty();
+    put(Kind.CHANGES, "id\n1\n", "_NEW");
+    assertThatThrownBy(this::due).hasMessageContainingAll("_NEW", "seems to hold records");
+  }
+
+  @Test
   void newerFilesFollowALateOneEvenAfterABreak() throws IOException {
     put(Kind.CHANGES, "x", "3.csv");
     put(Kind.DELETIONS, "x", "4.txt");

@@ -176,7 +176,7 @@ public final class Archives {
     InputStream content = archive.unpacked(tar, "tar", entry.isSparse());
     if (entry.getLinkFlag() == TAR_LABEL || !isWanted(name) || entry.isDirectory()) {
       content.transferTo(OutputStream.nullOutputStream());
-    } else if (entry.isLink() || entry.isSymbolicLink()) {
+    } else if ((entry.isLink() || entry.isSymbolicLink()) && !SideFiles.isNamedLikeNote(name)) {
       throw refused(name, "is a link");
     } else {
       readMember(name, content);
@@ -191,7 +191,7 @@ public final class Archives {
               .formatted(archive.fileName(), InputLimits.PATH_LENGTH));
     }
     marks.see(name);
-    return InputFolders.holdsRecords(name) || WriterMarks.isCommit(name);
+    return !SideFiles.isKnown(name) || WriterMarks.isCommit(name);
   }
 
   private void readMember(String name, InputStream in) throws IOException {
@@ -202,7 +202,7 @@ public final class Archives {
       }
       if (WriterMarks.isCommit(name)) {
         member.readAll(() -> marks.readCommit(name, member.bytes()));
-      } else if (InputFolders.isMarkdown(name, member.head())) {
+      } else if (SideFiles.isNote(path, member.head())) {
         member.readAll(() -> {});
       } else {
         found = true;

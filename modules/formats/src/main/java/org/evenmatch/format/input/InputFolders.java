@@ -10,31 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 
 /** Finds the files of records in a folder, on disk or in an archive. */
 public final class InputFolders {
-  private static final Pattern NOTES =
-      Pattern.compile(
-          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|(?-i:[A-Z_-]+)\\.md|.*_\\$folder\\$|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
-
-  /** How Markdown starts and no file of records does: with its markup, or a sentence. */
-  private static final Pattern MARKDOWN =
-      Pattern.compile(
-          "(\u00EF\u00BB\u00BF)?\\s*+(#++ |(.++\\R)?[=-]{3}|[-*>] |\\*\\*\\S|\\[?!\\["
-              + "|[\\p{Alpha}\\x80-\\xFF]++(,? [\\p{Alpha}\\x80-\\xFF]++){2})");
-
-  /** What Hadoop, Spark and their like leave beside a table's files. */
-  private static final Pattern MARKERS =
-      Pattern.compile("_([A-Z_]+|(common_)?metadata|manifest|(started|committed)_\\w+)");
-
-  private static final Set<String> HIDDEN_FOLDERS =
-      Set.of("__MACOSX", "_spark_metadata", "_temporary", "_delta_log");
-
   private InputFolders() {}
 
   /**
@@ -85,7 +67,7 @@ public final class InputFolders {
                 .takeWhile(other -> other.startsWith(entry))
                 .toList();
         if (Files.isDirectory(entry)
-            && holdsRecords(path.relativize(entry).toString())
+            && !SideFiles.isKnown(path.relativize(entry).toString())
             && isRefused(entry, inside)
             && standsAlone.test(entry, recordFiles(entry, inside))) {
           files.add(entry);
@@ -107,8 +89,8 @@ public final class InputFolders {
   private static List<Path> recordFiles(Path folder, List<Path> entries) {
     return entries.stream()
         .filter(file -> !Files.isDirectory(file))
-        .filter(file -> holdsRecords(folder.relativize(file).toString()))
-        .filter(file -> !isMarkdown(file))
+        .filter(
+            file -> isNamedLikeRecords(folder, file) && !Uncheck.apply(InputFolders::isNote, file))
         .toList();
   }
 
@@ -126,6 +108,7 @@ public final class InputFolders {
     for (Path entry : entries) {
       String name = folder.relativize(entry).toString();
       marks.see(name);
+      requireNoRecords(folder, entry);
       if (WriterMarks.isCommit(name) && Files.isRegularFile(entry)) {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(entry))) {
           marks.readCommit(name, in);
@@ -151,34 +134,36 @@ public final class InputFolders {
     }
   }
 
-  /** False for hidden files, markers such as _SUCCESS, checksums and notes. */
-  public static boolean holdsRecords(String relativePath) {
-    List<String> names = List.of(relativePath.split("/", -1));
-    String name = names.getLast();
-    return names.stream().noneMatch(InputFolders::isHidden)
-        && !NOTES.matcher(name).matches()
-        && !MARKERS.matcher(name).matches();
-  }
-
   /**
-   * Whether a file with this start, each byte as a character, is a note under a name of its own.
+   * False for hidden files, markers such as _SUCCESS, checksums and notes. Refuses a file that is
+   * named like a note but has records.
    */
-  static boolean isMarkdown(String name, String head) {
-    return name.endsWith(".md") && MARKDOWN.matcher(head).lookingAt();
+  public static boolean holdsRecords(Path folder, Path file) throws IOException {
+    if (!isNamedLikeRecords(folder, file)) {
+      requireNoRecords(folder, file);
+      return false;
+    }
+    return !isNote(file);
   }
 
-  private static boolean isMarkdown(Path file) {
-    if (!file.toString().endsWith(".md") || !Files.isRegularFile(file)) {
+  private static boolean isNamedLikeRecords(Path folder, Path file) {
+    String name = folder.relativize(file).toString();
+    return !SideFiles.isKnown(name) && !SideFiles.isNamedLikeNote(name);
+  }
+
+  private static void requireNoRecords(Path folder, Path file) throws IOException {
+    String name = folder.relativize(file).toString();
+    if (!SideFiles.isKnown(name) && SideFiles.isNamedLikeNote(name)) {
+      var _ = isNote(file);
+    }
+  }
+
+  private static boolean isNote(Path file) throws IOException {
+    if (!SideFiles.mayBeNote(file.toString()) || !Files.isRegularFile(file)) {
       return false;
     }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      return isMarkdown(file.toString(), UnpackedInput.head(in));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return SideFiles.isNote(file.toString(), UnpackedInput.head(in));
     }
-  }
-
-  private static boolean isHidden(String name) {
-    return HIDDEN_FOLDERS.contains(name) || (name.startsWith(".") && !name.matches("\\.\\.?"));
   }
 }

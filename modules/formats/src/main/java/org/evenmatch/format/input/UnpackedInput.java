@@ -9,6 +9,8 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IORunnable;
@@ -29,7 +31,7 @@ public final class UnpackedInput implements Closeable {
   private static final int LOOK_AHEAD_BYTES = 8 << 20;
 
   /** Enough to hold a tar header. */
-  private static final int HEAD_BYTES = 512;
+  static final int HEAD_BYTES = 512;
 
   /** The bytes that came and those that unpacking made, for a file and all that it holds. */
   private static final class Sizes {
@@ -48,6 +50,7 @@ public final class UnpackedInput implements Closeable {
   private final InputStream ahead;
 
   private final InputStream bytes;
+  private final CRC32C checksum = new CRC32C();
   private @Nullable IOException broken;
   private @Nullable Failure damaged;
 
@@ -72,7 +75,9 @@ public final class UnpackedInput implements Closeable {
     }
     Packing compression = Packing.of(head);
     plain = compression == null && archive == null;
-    bytes = compression == null ? raw : new BufferedInputStream(unpack(raw, compression));
+    bytes =
+        new BufferedInputStream(
+            new CheckedInputStream(compression == null ? raw : unpack(raw, compression), checksum));
   }
 
   public String fileName() {
@@ -93,6 +98,11 @@ public final class UnpackedInput implements Closeable {
 
   public InputStream bytes() {
     return bytes;
+  }
+
+  /** The CRC-32C of all unpacked bytes, once they are read. */
+  public long checksum() {
+    return checksum.getValue();
   }
 
   /** Whether no packing or archive marks the file's end. */

@@ -48,6 +48,8 @@ final class ZipDirectory {
   private static final int LOCATOR = 0x07064B50;
   private static final int LOCATOR_BYTES = 20;
 
+  private static final String PADDING = "\0 \t\r\n\u001A";
+
   private static final long IN_EXTRA_FIELD = 0xFFFFFFFFL;
 
   private final TemporaryFile file;
@@ -82,13 +84,13 @@ final class ZipDirectory {
     at = start;
   }
 
-  /** The place of the last record, after which only its comment, padding and text may come. */
+  /** The place of the last record, after which only its comment and padding may come. */
   private long findEnd() throws IOException {
     int length = (int) Math.min(file.size(), END_BYTES + 0xFFFF);
     long first = file.size() - length;
     ByteBuffer tail = read(first, length);
     int filled = length;
-    while (filled > 0 && isTextOrPadding(tail.get(filled - 1) & 0xFF)) {
+    while (filled > 0 && PADDING.indexOf(tail.get(filled - 1)) >= 0) {
       filled--;
     }
     for (int place = length - END_BYTES; place >= 0; place--) {
@@ -97,12 +99,8 @@ final class ZipDirectory {
         return first + place;
       }
     }
-    throw new ZipException("it does not end in a directory");
-  }
-
-  /** Web servers append text to downloads. Another packed file has control characters. */
-  private static boolean isTextOrPadding(int character) {
-    return character >= ' ' || "\0\t\r\n\u001A".indexOf(character) >= 0;
+    throw new ZipException(
+        "it does not end in a directory; if text or another file was appended, cut that off and load it apart");
   }
 
   /** The next entry, or null after the last. */

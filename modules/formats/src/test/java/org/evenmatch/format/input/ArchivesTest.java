@@ -281,12 +281,17 @@ class ArchivesTest {
   }
 
   @Test
-  void textAfterAZipIsIgnored() throws IOException {
-    byte[] page = "\n<html>\tDownload complete \u2713</html>\r\n".getBytes(UTF_8);
+  void onlyPaddingMayFollowAZip() throws IOException {
     for (byte[] zip : List.of(zip("a.csv", "id\n1"), zip64("a.csv", "id\n1"))) {
-      assertThat(records("a.zip", joined(zip, page))).containsExactly("1");
-      assertThatThrownBy(() -> records("a.zip", joined(zip, page, zip, page)))
-          .hasMessageContaining("damaged");
+      assertThat(records("a.zip", joined(zip, "\r\n \0\u001A".getBytes(UTF_8))))
+          .containsExactly("1");
+      for (String text : List.of("id\n2\n", "{\"id\":2}", "\n<collection/>\r\n")) {
+        byte[] rest = text.getBytes(UTF_8);
+        assertThatThrownBy(() -> records("a.zip", joined(zip, rest)))
+            .hasMessageContainingAll("a.zip", "was appended");
+        assertThatThrownBy(() -> records("a.zip", joined(zip, rest, zip)))
+            .hasMessageContaining("damaged");
+      }
     }
   }
 
@@ -339,8 +344,8 @@ class ArchivesTest {
   }
 
   @Test
-  void aNameOfOnlyCapitalsAfterAnUnderscoreIsAMarker() throws IOException {
-    byte[] archive = zip("_NEW", "id\n1\n", "_NEW.csv", "id\n2\n", "_new", "id\n3\n");
+  void aNameWithMoreThanCapitalsAfterAnUnderscoreIsNoMarker() throws IOException {
+    byte[] archive = zip("_NEW", "", "_NEW.csv", "id\n2\n", "_new", "id\n3\n");
     assertThat(records("a.zip", archive, "format", "csv")).containsExactly("2", "3");
   }
 
@@ -403,5 +408,42 @@ class ArchivesTest {
     assertThatThrownBy(() -> InputFolders.files(folder)).hasMessageContaining("VACUUM");
     Files.delete(folder.resolve("t/a.csv"));
     assertThat(InputFolders.files(folder)).containsExactly(folder.resolve("t/b.csv"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_NEW", "license", "README.txt", "BALTIMORE.md", "sub/copying"})
+  void recordsUnderTheNameOfANoteAreRefused(String name, @TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("a.csv"), "id\n1\n");
+    Files.createDirectory(folder.resolve("sub"));
+    for (String text :
+        List.of(
+            "id\nx\n",
+            "id, title\nx, Emma\n",
+            "Our new books\nnumber;title\n2;Emma\n3;Kim\n",
+            "17\n18\n",
+            "{\"id\":2}",
+            "00026nam a2200025 a 4500",
+            "=LDR  00026nam",
+            "<?xml version='1.0'?>\n<marc:collection>")) {
+      assertThatThrownBy(() -> records("a.zip", zip("a.csv", "id\n1", name, text)))
+          .hasMessageContainingAll(name, "seems to hold records");
+      Files.writeString(folder.resolve(name), text);
+      assertThatThrownBy(() -> InputFolders.files(folder))
+          .hasMessageContainingAll(name, "seems to hold records");
+    }
+  }
+
+  @Test
+  void notesAndRealMarkersAreLeftOut() throws IOException {
+    String prose = "Copyright (c) 2020, a library\n\nUse it, copy it; do not sell it.\n";
+    byte[] archive =
+        zip(
+            "LICENSE", prose.repeat(20),
+            "README.md", "# Export\n\n| a | b |\n|---|---|\n| 1 | 2 |\n",
+            "README.html", "<html>\n<style>p{a:b;c:d}</style>\n<p>1,2</p>\n",
+            "MD5SUMS", "0123abcd  a.csv\n4567abcd  b.csv\n",
+            "_SUCCESS", "{\"committer\":\"magic\"}",
+            "a.csv", "id\n2\n");
+    assertThat(records("a.zip", archive)).containsExactly("2");
   }
 }
