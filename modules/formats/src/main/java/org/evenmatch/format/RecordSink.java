@@ -138,6 +138,9 @@ public interface RecordSink {
   /** Hears that a file's records are about to come. */
   default void begins(String file, boolean inArchive) {}
 
+  /** Hears the checksum of a file's unpacked bytes. */
+  default void summed(long checksum) {}
+
   /** Hears that a file, which may be one in an archive, has given all that it holds. */
   default void ended(String file, Format format) {}
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.io;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,7 @@ import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.index.IdHash;
+import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
@@ -29,13 +31,23 @@ public final class DumpGaps {
   private final Set<String> ids = new HashSet<>();
 
   private final LongSet enclosed = new LongOpenHashSet();
-  private final Harvest harvest = new Harvest();
+  private final Harvest harvest;
   private boolean fileHasPage;
   private boolean onlyPages = true;
   private boolean finished;
   private @Nullable String unfinished;
+  private long checksum;
   private int idChars;
   private @Nullable String damage;
+
+  /**
+   * Starts a dump.
+   *
+   * @param settled the sender's word that no record has slipped between the pages of its harvest
+   */
+  public DumpGaps(boolean settled) {
+    harvest = new Harvest(settled);
+  }
 
   void add(RejectedRecord record) {
     if (record.id() != null) {
@@ -61,6 +73,14 @@ public final class DumpGaps {
       damage(
           "over a million lines in quotes could be rows; if all quotes are sound, add --format quoted-csv");
     }
+  }
+
+  void add(OaiHeader header) {
+    harvest.add(header);
+  }
+
+  void addChecksum(long ofFile) {
+    checksum += HashCommon.murmurHash3(ofFile);
   }
 
   void add(OaiPage page, RecordVersions.Repeats repeats) {
@@ -98,6 +118,11 @@ public final class DumpGaps {
   public void statedUnfinished() {
     unfinished(STATED_UNFINISHED);
     damage(STATED_UNFINISHED);
+  }
+
+  /** A checksum of the files' bytes, whatever their names, order and packing. */
+  public long checksum() {
+    return checksum;
   }
 
   /** A hash of the OAI-PMH sets to which the dump is confined, or null. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.index.StrongHash;
+import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.OaiPage;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Harvest {
   static final int MOST_PAGES = 200_000;
+  private static final long DAY_SECONDS = 24 * 60 * 60;
 
   // The files by the hashes of their tokens.
   private final Map<Long, String> issued = new LinkedHashMap<>();
@@ -45,6 +47,13 @@ final class Harvest {
   private long allListSizes;
   private long largestListSize;
 
+  // If the list has changed between two pages, a new record can make up for one that has slipped.
+  private long started = Long.MAX_VALUE;
+  private long changeOnPage = Long.MIN_VALUE;
+  private long lateChange = Long.MIN_VALUE;
+  private String lateChangeFile = "";
+  private final boolean settled;
+
   // The list in hand.
   private long records;
   private long different;
@@ -52,6 +61,20 @@ final class Harvest {
   private @Nullable String unproven;
   private long listSize;
   private String set = "";
+
+  Harvest(boolean settled) {
+    this.settled = settled;
+  }
+
+  /** Takes each record of the next page. */
+  void add(OaiHeader header) {
+    if (header.responseDate() != OaiHeader.UNDATED && header.datestamp() != OaiHeader.UNDATED) {
+      started = Math.min(started, header.responseDate());
+      // A server may stamp a record before it shows it, or by its local day.
+      long unit = header.datestamp() % DAY_SECONDS == 0 ? DAY_SECONDS : 1;
+      changeOnPage = Math.max(changeOnPage, header.datestamp() + 2 * unit - 1);
+    }
+  }
 
   void add(OaiPage page, RecordVersions.Repeats repeats) {
     if (Math.max(issued.size(), answered.size()) == MOST_PAGES) {
@@ -62,6 +85,11 @@ final class Harvest {
     } else if (isRepeated(page, repeats)) {
       lack(page.file() + " repeats a page of the harvest, so another one may be missing");
     }
+    if (changeOnPage > lateChange && (records > 0 || !page.asked().isEmpty())) {
+      lateChange = changeOnPage;
+      lateChangeFile = page.file();
+    }
+    changeOnPage = Long.MIN_VALUE;
     noteRequest(page);
     tokensRepeat |= note(issued, page.next(), page.file());
     tokensRepeat |= note(answered, page.asked(), page.file());
@@ -150,8 +178,13 @@ final class Harvest {
     return missingPage().or(() -> Optional.ofNullable(lack)).or(this::missingRecords);
   }
 
-  /** Says where a page may be missing, although there is no {@link #gap}. */
+  /** Says where a page or a record may be missing, although there is no {@link #gap}. */
   Optional<String> unproven() {
+    if (!settled && lateChange >= started) {
+      return Optional.of(
+          lateChangeFile
+              + " has a record that may have changed during the harvest, so another may have slipped between two pages");
+    }
     return Optional.ofNullable(isChained() ? null : unprovenList);
   }
 

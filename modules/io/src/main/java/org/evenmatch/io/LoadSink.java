@@ -232,6 +232,9 @@ public final class LoadSink implements RecordSink, AutoCloseable {
 
   @Override
   public boolean isLatest(OaiHeader header) {
+    if (gaps != null) {
+      gaps.add(header);
+    }
     return fileOrder.isLatest(header);
   }
 
@@ -270,6 +273,13 @@ public final class LoadSink implements RecordSink, AutoCloseable {
   public void endedOpen(String file) {
     if (gaps != null) {
       gaps.endedOpen(file);
+    }
+  }
+
+  @Override
+  public void summed(long checksum) {
+    if (gaps != null) {
+      gaps.addChecksum(checksum);
     }
   }
 

@@ -33,7 +33,7 @@ class LoadSinkTest {
             _ -> {},
             null,
             _ -> {},
-            replace ? new DumpGaps() : null,
+            replace ? new DumpGaps(false) : null,
             _ -> false,
             MemoryPlan.of(1L << 30, 1).libraryBudget(1),
             temp);

@@ -135,6 +135,7 @@ public final class RecordFiles {
     if (bytes.found() && !TAKE_ZEROS.contains(format)) {
       throw Failure.badInput(fileName + " has " + ZeroBlocks.CAUSE + "; get the file again");
     }
+    sink.summed(upload.checksum());
     sink.ended(fileName, format);
   }
 

@@ -170,7 +170,7 @@ record BatchRequest(
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(asked, options, replacement);
     Renaming table = readTable(fingerprint, files);
-    DumpGaps gaps = new DumpGaps();
+    DumpGaps gaps = new DumpGaps(step != null || (replacement != null && replacement.whole()));
     if (replacement != null && replacement.unfinished()) {
       gaps.statedUnfinished();
     }
@@ -193,7 +193,7 @@ record BatchRequest(
       batch =
           batch.withNotes(
               batch.ends(),
-              batch.replaces() ? new DumpNote(fingerprint.ofBytes(), gaps.sets(), null) : null);
+              batch.replaces() ? new DumpNote(gaps.checksum(), gaps.sets(), null) : null);
       sink.checkOrder(writer, options);
       if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
         throw Failure.badInput(

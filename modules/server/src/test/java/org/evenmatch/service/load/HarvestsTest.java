@@ -197,6 +197,29 @@ class HarvestsTest extends DatasetsFixture {
     }
   }
 
+  /** The record 3 has slipped when one was deleted, and the new record 2 fills the count. */
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-05-02T10:00:30Z", "2026-05-02"})
+  void aListThatChangedBetweenItsPagesRemovesNothing(String changed) throws IOException {
+    load("s", false, rows(0, 4));
+    String old = "2026-04-01";
+    assertHolds(
+        harvest(Replacement.DEFAULT, dated(0, old), dated(1, old), dated(2, changed)),
+        1,
+        "may have slipped");
+    load("s", false, rows(0, 4));
+    assertThat(
+            harvest(Replacement.DEFAULT, dated(0, changed), dated(1, old), dated(2, old)).removed())
+        .isOne();
+  }
+
+  private static String dated(int number, String datestamp) {
+    return page("size", number)
+        .replace(
+            "<request", "<responseDate>2026-05-02T10:0" + number + ":00Z</responseDate><request")
+        .replace("</identifier>", "</identifier><datestamp>" + datestamp + "</datestamp>");
+  }
+
   private static String page(String evidence, int number) {
     return """
         <OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'><request %s/><ListRecords>

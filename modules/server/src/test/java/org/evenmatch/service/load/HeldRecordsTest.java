@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.export.LiveRecords;
@@ -334,6 +336,22 @@ class HeldRecordsTest extends NightsFixture {
         .filter(line -> !line.startsWith(","))
         .forEach(line -> rows.put("s:" + line.charAt(0), line.substring(2)));
     return rows;
+  }
+
+  @Test
+  void packingADamagedDumpDoesNotMakeItAnother() throws IOException {
+    send(Replacement.DEFAULT, "1,v\n2,v\n3,v\n");
+    String damaged = "1,v\nlost\n3,v\n";
+    assertThat(send(Replacement.DEFAULT, damaged).held()).isOne();
+
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(("id,v\n" + damaged).getBytes(StandardCharsets.UTF_8));
+    }
+    var again =
+        List.of(new Datasets.File("a.csv.gz", new ByteArrayInputStream(packed.toByteArray())));
+    datasets.load("d", caller("x"), SOURCE, Replacement.DEFAULT, again.iterator(), _ -> {});
+    assertThat(current()).containsKey("s:2");
   }
 
   private static Set<String> endsOf(List<String> texts) {
