@@ -79,7 +79,8 @@ final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--prefixed-ids",
-      description = "An id NAME:id that is loaded without a source is a record of the source NAME.")
+      description =
+          "An id NAME:id is a record of the source NAME, as in an export. --source NAME adds no second prefix.")
   private boolean prefixedIds;
 
   @Mixin private InputOptions input;

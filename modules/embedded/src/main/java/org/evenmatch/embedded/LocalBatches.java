@@ -205,8 +205,12 @@ final class LocalBatches {
               ? null
               : RoundedIds.refusal(
                   suspects, options.source(), workspace.files(), turn.before().get());
-      if (rounded != null) {
-        throw Failure.badInput(rounded);
+      String refusal =
+          rounded == null && !options.prefixedIds() && SourcePrefixes.mayBeExport(batch)
+              ? SourcePrefixes.refusalOfExport(workspace.files(), batch, turn.before().get())
+              : rounded;
+      if (refusal != null) {
+        throw Failure.badInput(refusal);
       }
       var lossy = sink.lossyOriginals();
       return new Draft(

@@ -1604,8 +1604,8 @@ components:
       name: prefixed_ids
       in: query
       description: >-
-        Says that the id lib1:7, loaded without a source, is meant as the record 7 of the source lib1.
-        Without it, a load that would make such a record part of a source is refused.
+        Says that the id lib1:7, loaded without a source or with the source lib1, is meant as the record 7 of lib1.
+        Without it, a load that would make such a record part of a source, or would double that record, is refused.
       schema: {type: boolean}
     oai_prefix:
       name: oai_prefix

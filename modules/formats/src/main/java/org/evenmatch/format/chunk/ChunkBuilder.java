@@ -283,9 +283,8 @@ public final class ChunkBuilder {
   private void keepId(boolean deletion) {
     idRules.checkCount(idField.lastRecord == record ? idField.column.openValues() : 0);
     ByteBuffer id = idField.column.openValue(0);
-    if (fromTable && id.get(id.position()) == 0) {
-      throw new BadRecord(
-          "the id starts with a zero byte, as after damage or in appended rows of UTF-16");
+    if (fromTable) {
+      RecordIds.refuseWideText(id.array(), id.arrayOffset() + id.position(), id.remaining());
     }
     idRules.add(ids, id.array(), id.arrayOffset() + id.position(), id.remaining(), deletion);
     if (fromTable) {

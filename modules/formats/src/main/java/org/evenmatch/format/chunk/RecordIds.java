@@ -1,6 +1,7 @@
 package org.evenmatch.format.chunk;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -88,8 +89,23 @@ public final class RecordIds {
     }
   }
 
+  /**
+   * Refuses an id in which zero bytes are no padding. UTF-16 puts one before or behind each ASCII
+   * character, so one ends the id of its first row, and starts that of any other.
+   */
+  static void refuseWideText(byte[] bytes, int start, int length) {
+    int end = start + length;
+    if (bytes[start] == 0
+        || (bytes[end - 1] == 0 && (length == 2 || (bytes[end - 2] != 0 && bytes[end - 3] == 0)))) {
+      throw new BadRecord("the id has a zero byte, as after damage or in appended rows of UTF-16");
+    }
+  }
+
   /** Adds a row with this id, after its source's name. */
-  void add(ColumnBuilder ids, byte[] bytes, int start, int length, boolean deletion) {
+  void add(ColumnBuilder ids, byte[] bytes, int from, int size, boolean deletion) {
+    int skipped = hasPrefix(bytes, from, size) ? prefix.length : 0;
+    int start = from + skipped;
+    int length = size - skipped;
     if (prefix.length + length > InputLimits.ID_BYTES) {
       throw new BadRecord("the id is over the limit of " + InputLimits.ID_BYTES + " bytes");
     }
@@ -100,6 +116,12 @@ public final class RecordIds {
     ids.endRow();
   }
 
+  private boolean hasPrefix(byte[] bytes, int start, int length) {
+    return options.prefixedIds()
+        && length > prefix.length
+        && Arrays.equals(prefix, 0, prefix.length, bytes, start, start + prefix.length);
+  }
+
   /** Adds a row with an id that need not tell its record from others. */
   void addUnchecked(ColumnBuilder ids, String id) {
     byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
@@ -108,7 +130,10 @@ public final class RecordIds {
 
   /** The id under which a rejected record would be stored, or null if the text is no valid id. */
   @Nullable String ofReject(@Nullable String id) {
-    return stored(options.source(), id);
+    String source = options.source();
+    boolean prefixed =
+        options.prefixedIds() && source != null && id != null && id.startsWith(source + ":");
+    return stored(source, prefixed ? id.substring(id.indexOf(':') + 1) : id);
   }
 
   /** The id under which a source's record is stored, or null if the text is no valid id. */

@@ -39,7 +39,11 @@ public final class UnchangedRows {
     this.known = known;
     this.records = records;
     digests = new RecordDigest(piece.options(), piece.format(), 0);
-    sourceBytes = (piece.options().source() + ":").getBytes(StandardCharsets.UTF_8).length;
+    // With prefixed ids, a stored id is read as itself.
+    sourceBytes =
+        piece.options().prefixedIds()
+            ? 0
+            : (piece.options().source() + ":").getBytes(StandardCharsets.UTF_8).length;
   }
 
   /** Null if the piece's rows get no digests. With a folder's fields, rows depend on each other. */

@@ -53,6 +53,7 @@ public final class MarcRecords {
   private final String idTag;
   private final @Nullable Character idCode;
   private final @Nullable String suppressed;
+  private final boolean prefixedIds;
   private final List<MarcRecord> blanks =
       Arrays.asList(new MarcRecord(Syntax.BINARY), new MarcRecord(Syntax.BINARY));
 
@@ -72,6 +73,7 @@ public final class MarcRecords {
 
   /** Starts a file. */
   public MarcRecords(ChunkBuilder records, ReadOptions options) {
+    prefixedIds = options.prefixedIds();
     String idPlace = options.idField();
     suppressed = options.suppressed();
     this.records = records;
@@ -295,7 +297,7 @@ public final class MarcRecords {
    */
   boolean addUnparsed(String storedId, byte[] digest) {
     try {
-      stageId(storedId.substring(storedId.indexOf(':') + 1));
+      stageId(prefixedIds ? storedId : storedId.substring(storedId.indexOf(':') + 1));
       records.endRecord();
     } catch (BadRecord _) {
       records.discard();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.evenmatch.format.Loaded;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,5 +45,14 @@ class JoinMarksTest {
     String header = "\uFEFF\"a,b\",id\n";
     assertThat(records("a.csv", "\uFEFF" + header + "x,1\n" + header + "y,2\n"))
         .containsExactly("1 a,b=[x]", "2 a,b=[y]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2\r\n3\r\n", "23\n", "2,b\r\n", "234,b\n5,c\n"})
+  void norDoesTheFirstAppendedRowLoadBesideTheRejects(String rows) throws IOException {
+    String start = rows.contains(",") ? "id,t\n1,a\n" : "id\n1\n";
+    String wide = new String(rows.getBytes(Charset.forName("UTF-16LE")), UTF_8);
+    assertThat(Loaded.withRejects("a.csv", (start + wide).getBytes(UTF_8)).ids())
+        .containsExactly("1");
   }
 }

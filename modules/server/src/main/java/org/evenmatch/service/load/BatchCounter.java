@@ -84,7 +84,10 @@ final class BatchCounter {
     return new CurrentBatches(
         staged.upload().dataset(),
         batch.source(),
-        batch.replaces() || staged.unread() != null || staged.renamed() != null
+        batch.replaces()
+                || staged.unread() != null
+                || staged.renamed() != null
+                || mayBeExport(staged)
             ? null
             : batch.ids(),
         needed || readsStoredRecords(staged) || Renamer.mayNameFormerIds(batch)
@@ -94,7 +97,14 @@ final class BatchCounter {
 
   /** Whether what the batch stores, or its refusal, depends on the stored records. */
   static boolean readsStoredRecords(StagedBatch staged) {
-    return staged.unread() != null || staged.untitled() != null || staged.renamed() != null;
+    return staged.unread() != null
+        || staged.untitled() != null
+        || staged.renamed() != null
+        || mayBeExport(staged);
+  }
+
+  private static boolean mayBeExport(StagedBatch staged) {
+    return Boolean.FALSE.equals(staged.prefixedIds()) && SourcePrefixes.mayBeExport(staged.batch());
   }
 
   /**
@@ -132,6 +142,11 @@ final class BatchCounter {
             stored.complete(
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
+        if (refusal == null && mayBeExport(staged)) {
+          refusal =
+              SourcePrefixes.refusalOfExport(
+                  files, staged.batch(), Objects.requireNonNull(before.batches()));
+        }
         if (refusal == null && unread.rounded() != null) {
           refusal =
               RoundedIds.refusal(
@@ -185,7 +200,8 @@ final class BatchCounter {
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
         boolean mustKnow =
-            (mayRename || !untitled.isEmpty()) && failure.kind() != Failure.Kind.DAMAGED;
+            (mayRename || !untitled.isEmpty() || mayBeExport(staged))
+                && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
         }

@@ -70,6 +70,31 @@ class SourcePrefixesTest extends DatasetsFixture {
     assertThat(current()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportDoesNotDoubleItsSource(boolean replace) throws IOException {
+    plainly(datasets, "crm", false, "1,a\n2,b\n");
+    String export = "crm:1,a\ncrm:2,mended\n3,new\n";
+    assertThatThrownBy(() -> plainly(datasets, "crm", replace, export))
+        .hasMessageContainingAll("crm:crm:1", "--prefixed-ids");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("crm");
+    assertThatThrownBy(() -> datasets.delete("d", caller("x"), options, files("ids", "crm:1")))
+        .hasMessageContaining("leave out --source");
+
+    for (int again = 0; again < 3; again++) {
+      load("crm", replace, export + "crm:crm:4,odd\n");
+      assertThat(current())
+          .isEqualTo(Map.of("crm:1", "a", "crm:2", "mended", "crm:3", "new", "crm:crm:4", "odd"));
+    }
+  }
+
+  @Test
+  void aSourcesOwnIdsMayStartWithItsName() throws IOException {
+    plainly(datasets, "urn", true, "urn:1,a\nurn:2,b\n");
+    plainly(datasets, "urn", false, "urn:2,c\nurn:3,d\n");
+    assertThat(current()).containsOnlyKeys("urn:urn:1", "urn:urn:2", "urn:urn:3");
+  }
+
   private void either(Datasets node, boolean withSource) throws IOException {
     plainly(node, withSource ? "hal" : null, false, withSource ? "1,v\n" : "hal:2,v\n");
   }

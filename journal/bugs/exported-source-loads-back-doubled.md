@@ -1,0 +1,15 @@
+# A source's export, loaded back, doubled the source
+
+**Found by** a tester.
+
+**How it showed.** The export of `crm`, loaded with `--source crm`, added records such as `crm:crm:99`. No option loaded it back as a dump.
+
+**Cause.** A source's prefix went before every id.
+
+**Fix.** A load or deletion is refused if an id, as it is written, names a live record of its source, and with a second prefix does not. With `--prefixed-ids`, an id that has the prefix gets no second one.
+
+**What I rejected.** Refusing every batch whose ids start with the source's name. The ids of a source `urn` or `oai` do so by right, and loading them as prefixed would rename all their records.
+
+**Test.** `SourcePrefixesTest.anExportDoesNotDoubleItsSource` and `aSourcesOwnIdsMayStartWithItsName`.
+
+**Cost.** Only a batch whose lowest or highest id has the prefix twice is checked, by up to 200 look-ups. So an export passes if rows without the prefix were added, and their ids sort both before and behind it.
