@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.IORunnable;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.input.Packing;
 import org.evenmatch.format.output.FieldColumn;
@@ -63,10 +66,13 @@ class AnnouncedMemoryTest {
         out.write(new byte[length]);
       }
     }
+    return peakOfUnpacking(packed.toByteArray());
+  }
+
+  private static long peakOfUnpacking(byte[] packed) throws IOException {
     return peak(
         () -> {
-          try (InputStream in =
-              Packing.ZSTANDARD.unpack(new ByteArrayInputStream(packed.toByteArray()))) {
+          try (InputStream in = Packing.ZSTANDARD.unpack(new ByteArrayInputStream(packed))) {
             in.transferTo(OutputStream.nullOutputStream());
           }
         });
@@ -198,5 +204,23 @@ class AnnouncedMemoryTest {
           assertThat(held).hasValue(0);
           return most.get();
         });
+  }
+
+  /** A node reserves what is announced from its heap, which it may have committed in full. */
+  @Test
+  @KnownIssue(value = "the window of Zstandard lies beside the heap", failsAt = "on the heap")
+  void anAnnouncedWindowLiesOnTheHeap() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (ZstdOutputStream out = new ZstdOutputStream(packed).setLong(26)) {
+      for (int mib = 0; mib < 64; mib++) {
+        out.write(new byte[1 << 20]);
+      }
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    long announced = peakOfUnpacking(packed.toByteArray());
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .as("on the heap")
+        .isGreaterThanOrEqualTo(announced);
   }
 }
