@@ -105,7 +105,10 @@ last_job() { cat "$data/job"; }
 # The expected file with this ending, for the night that was loaded last.
 tonight() { echo "$expected/$(<"$data/loaded").$1"; }
 
-is_running() { [[ -e /proc/$(<"$data/pid")/exe ]]; }
+# A starting node replaces its program, and has none for a moment. So this looks twice.
+is_running() { has_program || { sleep 1 && has_program; }; }
+
+has_program() { [[ -e /proc/$(<"$data/pid")/exe ]]; }
 
 # Repeats a command until it succeeds, while the node runs.
 wait_until() {

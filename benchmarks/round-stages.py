@@ -38,7 +38,7 @@ def main(first, last, *paths):
     tasks = collections.defaultdict(lambda: [0] * len(TASK_PARTS))
     for run, events in read_runs(paths).items():
         start = events[0][0]
-        if not first <= f"{start:%H:%M:%S}" < last:
+        if run.startswith("rehearsal-") or not first <= f"{start:%H:%M:%S}" < last:
             continue
         kind, began = run.rsplit("-", 1)[0], {}
         end = next((moment for moment, text in events if text == "is committed"), events[-1][0])
