@@ -10,6 +10,6 @@
 
 **What I rejected.** Refusing every batch whose ids start with the source's name. The ids of a source `urn` or `oai` do so by right, and loading them as prefixed would rename all their records.
 
-**Test.** `SourcePrefixesTest.anExportDoesNotDoubleItsSource` and `aSourcesOwnIdsMayStartWithItsName`.
+**Test.** `SourcePrefixesTest.anExportDoesNotDoubleItsSource` and `aSourcesOwnIdsMayStartWithItsName`; `SmallLoadsTest.aSmallExportDoesNotDoubleItsSource`. The first fix missed the path of small loads, which only the real cluster showed.
 
-**Cost.** Only a batch whose lowest or highest id has the prefix twice is checked, by up to 200 look-ups. So an export passes if rows without the prefix were added, and their ids sort both before and behind it.
+**Cost.** Only a batch whose lowest or highest id has the prefix twice is checked, by up to 200 look-ups, and it shares no log entry with other small loads. So an export passes if rows without the prefix were added, and their ids sort both before and behind it.

@@ -103,7 +103,7 @@ final class BatchCounter {
         || mayBeExport(staged);
   }
 
-  private static boolean mayBeExport(StagedBatch staged) {
+  static boolean mayBeExport(StagedBatch staged) {
     return Boolean.FALSE.equals(staged.prefixedIds()) && SourcePrefixes.mayBeExport(staged.batch());
   }
 

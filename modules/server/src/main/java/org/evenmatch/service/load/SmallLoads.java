@@ -132,7 +132,8 @@ final class SmallLoads {
     } catch (BatchRequest.Refused refused) {
       throw refused.failure;
     }
-    if (staged.batch().rows() + staged.batch().deletions() != ids.size()) {
+    if (staged.batch().rows() + staged.batch().deletions() != ids.size()
+        || BatchCounter.mayBeExport(staged)) {
       throw notSmall();
     }
     byte[] bytes = pack.finish();

@@ -113,6 +113,16 @@ class SmallLoadsTest extends DatasetsFixture {
   }
 
   @Test
+  void aSmallExportDoesNotDoubleItsSource() throws IOException {
+    load("crm", false, "1,a\n");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("crm");
+    assertThatThrownBy(
+            () -> datasets.load("d", caller("x"), options, null, csv("id,v\ncrm:1,b\n"), null))
+        .hasMessageContaining("--prefixed-ids");
+    assertThat(load("crm", false, "crm:1,b\n").replaced()).isOne();
+  }
+
+  @Test
   void anOvertakenLoadWaitsForItsOwnClientAndNotForTheNextLeader() throws IOException {
     load("s", false, "1,a\n");
     Caller late = new Caller("late", datasets.position());
