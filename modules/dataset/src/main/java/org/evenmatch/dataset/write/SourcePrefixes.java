@@ -3,6 +3,7 @@ package org.evenmatch.dataset.write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -78,7 +79,7 @@ public final class SourcePrefixes {
                     .limit(1)
                     .map(segment -> segment.read(files, _ -> false).ids())
                     .flatMap(ids -> IntStream.range(0, ids.rows()).mapToObj(ids::text)),
-                Stream.ofNullable(batch.ids())
+                Optional.ofNullable(batch.ids()).stream()
                     .flatMap(ids -> Stream.of(ids.first(), ids.last()))
                     .map(id -> new String(id, StandardCharsets.UTF_8)))
             .filter(id -> id.startsWith(prefix + prefix))

@@ -131,9 +131,10 @@ public final class RecordIds {
   /** The id under which a rejected record would be stored, or null if the text is no valid id. */
   @Nullable String ofReject(@Nullable String id) {
     String source = options.source();
-    boolean prefixed =
-        options.prefixedIds() && source != null && id != null && id.startsWith(source + ":");
-    return stored(source, prefixed ? id.substring(id.indexOf(':') + 1) : id);
+    if (options.prefixedIds() && source != null && id != null && id.startsWith(source + ":")) {
+      return stored(source, id.substring(source.length() + 1));
+    }
+    return stored(source, id);
   }
 
   /** The id under which a source's record is stored, or null if the text is no valid id. */

@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.Map;
@@ -85,6 +86,6 @@ record SparkCalendar(Kind kind, @Nullable String zone) {
             old.get(Calendar.HOUR_OF_DAY),
             old.get(Calendar.MINUTE),
             old.get(Calendar.SECOND),
-            stored.getNano());
+            stored.get(ChronoField.NANO_OF_SECOND));
   }
 }

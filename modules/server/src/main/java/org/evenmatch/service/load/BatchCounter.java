@@ -142,18 +142,8 @@ final class BatchCounter {
             stored.complete(
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
-        if (refusal == null && mayBeExport(staged)) {
-          refusal =
-              SourcePrefixes.refusalOfExport(
-                  files, staged.batch(), Objects.requireNonNull(before.batches()));
-        }
-        if (refusal == null && unread.rounded() != null) {
-          refusal =
-              RoundedIds.refusal(
-                  unread.rounded(),
-                  batch.source(),
-                  files,
-                  Objects.requireNonNull(before.batches()));
+        if (refusal == null) {
+          refusal = mistakenIds(staged, unread, before.batches());
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -304,6 +294,20 @@ final class BatchCounter {
         null,
         count.renamed(),
         null);
+  }
+
+  /** The refusal of ids that the stored ones show to be an export's, or rounded. */
+  private @Nullable String mistakenIds(
+      StagedBatch staged, StoredVersions.Unread unread, @Nullable Snapshot before) {
+    Batch batch = staged.batch();
+    String refusal =
+        mayBeExport(staged)
+            ? SourcePrefixes.refusalOfExport(files, batch, Objects.requireNonNull(before))
+            : null;
+    return refusal == null && unread.rounded() != null
+        ? RoundedIds.refusal(
+            unread.rounded(), batch.source(), files, Objects.requireNonNull(before))
+        : refusal;
   }
 
   /** A caller who lets a dump remove every record lets it remove any field. */
