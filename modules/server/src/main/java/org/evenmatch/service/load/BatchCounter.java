@@ -21,7 +21,6 @@ import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
@@ -87,7 +86,7 @@ final class BatchCounter {
         batch.replaces()
                 || staged.unread() != null
                 || staged.renamed() != null
-                || mayBeExport(staged)
+                || MistakenIds.mayBeExport(staged)
             ? null
             : batch.ids(),
         needed || readsStoredRecords(staged) || Renamer.mayNameFormerIds(batch)
@@ -100,11 +99,7 @@ final class BatchCounter {
     return staged.unread() != null
         || staged.untitled() != null
         || staged.renamed() != null
-        || mayBeExport(staged);
-  }
-
-  static boolean mayBeExport(StagedBatch staged) {
-    return Boolean.FALSE.equals(staged.prefixedIds()) && SourcePrefixes.mayBeExport(staged.batch());
+        || MistakenIds.mayBeExport(staged);
   }
 
   /**
@@ -143,7 +138,7 @@ final class BatchCounter {
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
         if (refusal == null) {
-          refusal = mistakenIds(staged, unread, before.batches());
+          refusal = MistakenIds.refusal(files, staged, unread, before.batches());
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -190,7 +185,7 @@ final class BatchCounter {
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
         boolean mustKnow =
-            (mayRename || !untitled.isEmpty() || mayBeExport(staged))
+            (mayRename || !untitled.isEmpty() || MistakenIds.mayBeExport(staged))
                 && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
@@ -294,20 +289,6 @@ final class BatchCounter {
         null,
         count.renamed(),
         null);
-  }
-
-  /** The refusal of ids that the stored ones show to be an export's, or rounded. */
-  private @Nullable String mistakenIds(
-      StagedBatch staged, StoredVersions.Unread unread, @Nullable Snapshot before) {
-    Batch batch = staged.batch();
-    String refusal =
-        mayBeExport(staged)
-            ? SourcePrefixes.refusalOfExport(files, batch, Objects.requireNonNull(before))
-            : null;
-    return refusal == null && unread.rounded() != null
-        ? RoundedIds.refusal(
-            unread.rounded(), batch.source(), files, Objects.requireNonNull(before))
-        : refusal;
   }
 
   /** A caller who lets a dump remove every record lets it remove any field. */

@@ -133,7 +133,7 @@ final class SmallLoads {
       throw refused.failure;
     }
     if (staged.batch().rows() + staged.batch().deletions() != ids.size()
-        || BatchCounter.mayBeExport(staged)) {
+        || MistakenIds.mayBeExport(staged)) {
       throw notSmall();
     }
     byte[] bytes = pack.finish();
