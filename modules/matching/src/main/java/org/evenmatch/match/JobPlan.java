@@ -93,12 +93,18 @@ record JobPlan(
               ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"));
+      if (input.tables() != null) {
+        input.tables().startRows(round);
+      }
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
       if (tiles.isEmpty() && input.breakEven() != null) {
         input.breakEven().check(flow, round, blocks);
       }
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, blocks);
+      if (input.tables() != null) {
+        input.tables().startKeys(round);
+      }
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(
           TilePlan.of(

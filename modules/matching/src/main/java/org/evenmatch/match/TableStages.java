@@ -53,6 +53,8 @@ final class TableStages {
   private final long went;
   private final LayerMerge keys;
   private final int shards;
+  private @Nullable Stage<SaveTablesWork.Summary> earlyRows;
+  private @Nullable Stage<SaveTablesWork.Summary> earlyKeys;
 
   /** {@code postings} may be an estimate. */
   private TableStages(
@@ -117,7 +119,33 @@ final class TableStages {
     return shards;
   }
 
-  /** Starts the stage. The round's partitions must stay until the tables have been taken. */
+  /**
+   * Starts a full job's rows. They need no result of any stage, and so fill the waits of those that
+   * follow. Any earlier, they would keep fast workers from taking the keys of slow ones.
+   */
+  void startRows(AnalysisRound round) {
+    if (startsEarly(round) && earlyRows == null) {
+      earlyRows = flow.submitFiller("rows", SaveTablesWork.Summary.class, rowTasks(rowMerge()));
+    }
+  }
+
+  /** The same for its keys, which a further round saves again. */
+  void startKeys(AnalysisRound round) {
+    if (startsEarly(round)) {
+      earlyKeys =
+          flow.submitFiller(
+              round.name("tables"), SaveTablesWork.Summary.class, keyTasks(round, null));
+    }
+  }
+
+  /** Small tables wait to share a file, and those of large records for the disk. */
+  private boolean startsEarly(AnalysisRound round) {
+    return round.layout().changes() == null
+        && !round.layout().keysFirst()
+        && (came.size() > 1 || shards > 1);
+  }
+
+  /** Starts what is left. The round's partitions must stay until the tables have been taken. */
   Supplier<JobTables> save(AnalysisRound round) {
     JobTables parent = before.get();
     long added = rowsOf(came);
@@ -125,21 +153,18 @@ final class TableStages {
         "versions that the table of keys gains or loses",
         added + went,
         round.summaries().mapToLong(KeyWork.Summary::versions).sum());
-    LayerMerge rows = LayerMerge.forUpdate(parent.rows(), added, SETTLED_ROWS);
-    Checksum sent = Checksum.sum(round.summaries().map(KeyWork.Summary::postings));
-    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>(rowTasks(rows));
-    if (tasks.size() == 1 && shards == 1) {
-      SaveTablesWork.RowSpan only = ((SaveTablesWork) tasks.removeFirst().work()).rows();
-      tasks.add(keyTask(round, 0, only, sent.count()));
-    } else {
-      IntStream.range(0, shards)
-          .forEach(shard -> tasks.add(keyTask(round, shard, null, sent.count())));
-    }
-    Stage<SaveTablesWork.Summary> stage =
-        flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
+    LayerMerge rows = rowMerge();
+    Checksum sent = postingsOf(round);
+    List<Stage<SaveTablesWork.Summary>> stages =
+        earlyRows != null && earlyKeys != null
+            ? List.of(earlyRows, earlyKeys)
+            : List.of(startBoth(round, rows));
     return () -> {
       List<SaveTablesWork.Summary> saved =
-          stage.await().stream().map(Stage.Accepted::summary).toList();
+          stages.stream()
+              .flatMap(stage -> stage.await().stream())
+              .map(Stage.Accepted::summary)
+              .toList();
       CoverageCheck.requireEqual(
           "postings", sent, Checksum.sum(saved.stream().map(SaveTablesWork.Summary::postings)));
       JobTables tables =
@@ -152,6 +177,22 @@ final class TableStages {
       CoverageCheck.requireEqual("stored rows", tables.nextNumber(), tables.rows().storedRows());
       return tables;
     };
+  }
+
+  private Stage<SaveTablesWork.Summary> startBoth(AnalysisRound round, LayerMerge rows) {
+    List<Task<SaveTablesWork.Summary>> tasks = rowTasks(rows);
+    boolean together = tasks.size() == 1 && shards == 1;
+    tasks.addAll(
+        keyTasks(round, together ? ((SaveTablesWork) tasks.removeFirst().work()).rows() : null));
+    return flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
+  }
+
+  private LayerMerge rowMerge() {
+    return LayerMerge.forUpdate(before.get().rows(), rowsOf(came), SETTLED_ROWS);
+  }
+
+  private static Checksum postingsOf(AnalysisRound round) {
+    return Checksum.sum(round.summaries().map(KeyWork.Summary::postings));
   }
 
   /** New rows follow all older ones, so the first part's task copies the last of those. */
@@ -181,6 +222,14 @@ final class TableStages {
         new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, firstVersion), null);
     return new Task<>(work, List.of(), worker, 0, NANOS_PER_ROW * (part.rows() + own.rows()))
         .withLocalBytes(part.bytes());
+  }
+
+  private List<Task<SaveTablesWork.Summary>> keyTasks(
+      AnalysisRound round, SaveTablesWork.@Nullable RowSpan rows) {
+    long postings = postingsOf(round).count();
+    return IntStream.range(0, shards)
+        .mapToObj(shard -> keyTask(round, shard, rows, postings))
+        .toList();
   }
 
   private Task<SaveTablesWork.Summary> keyTask(
