@@ -30,7 +30,7 @@ public interface LiveVersions extends EarlierRows {
             .distinct()
             .toArray();
     RecordsByKey.gather(
-        tables.rows().probe(context.files(), numbers),
+        tables.rowsOf(context.files(), numbers),
         numbers,
         new VersionRows(Objects.requireNonNull(fields.names())),
         records);

@@ -65,7 +65,7 @@ public record PartnerWork(
     VersionRows chunk = new VersionRows(writer.job());
     List<KeyOutput.Found> found = new ArrayList<>();
     RowCursor fetched =
-        parent.tables(context).rows().probe(context.files(), batch.keySet().toLongArray());
+        parent.tables(context).rowsOf(context.files(), batch.keySet().toLongArray());
     for (KeyedRow row = fetched.take(); row != null; row = fetched.take()) {
       Hit hit = batch.remove(row.hash());
       long[] keys = hit.keys.toLongArray();

@@ -63,7 +63,8 @@ public final class RecordsByKey {
     if (numbers.length == 0) {
       return;
     }
-    gather(tables.rows().probe(files, holders, numbers), numbers, new VersionRows(fields), records);
+    RowCursor rows = tables.decoded(files, tables.rows().probe(files, holders, numbers));
+    gather(rows, numbers, new VersionRows(fields), records);
   }
 
   /** Takes the rows that a probe for these numbers gives. */

@@ -12,12 +12,17 @@ import org.evenmatch.table.TableLayout;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Trains the dictionary of {@link JobTables#rows} on a few records of each of some segments. */
-public record RowDictionaryWork(List<Segment> segments) implements Work<TableLayout> {
+/**
+ * Trains the compression of {@link JobTables#rows} on a few records of each of some segments, and
+ * gives empty tables that have it.
+ *
+ * @param large whether the rows get a dictionary for their pages, and not a {@link RowCode}
+ */
+public record RowDictionaryWork(List<Segment> segments, boolean large) implements Work<JobTables> {
   private static final int SAMPLE_BYTES = 1 << 19;
 
   @Override
-  public TableLayout run(TaskContext context) {
+  public JobTables run(TaskContext context) {
     JobSpec job = RunJob.uncounted(context);
     VersionRows code = new VersionRows(job);
     List<byte[]> samples = new ArrayList<>();
@@ -32,6 +37,8 @@ public record RowDictionaryWork(List<Segment> segments) implements Work<TableLay
         room -= value.length;
       }
     }
-    return JobTables.ROWS.withDictionary(context.sink(), samples);
+    return large
+        ? JobTables.empty(JobTables.ROWS.withDictionary(context.sink(), samples))
+        : JobTables.empty(RowCode.train(context.sink(), samples));
   }
 }

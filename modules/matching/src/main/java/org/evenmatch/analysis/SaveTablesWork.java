@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import java.util.function.UnaryOperator;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.IntFunction;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
     implements Work<SaveTablesWork.Summary> {
   /** A span of the rows, in which lie the records of a part. */
-  public record RowSpan(LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion) {}
+  public record RowSpan(LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion, @Nullable RowCode code) {}
 
   /** A span of the keys, whose new rows are a partition of the task's input. */
   public record KeySpan(LayerMerge merge, HashSpan span, int partition) {}
@@ -67,6 +68,8 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
   private static RowCursor read(TaskContext context, RowSpan rows) {
     JobSpec job = RunJob.uncounted(context);
     VersionRows code = new VersionRows(job);
+    UnaryOperator<ByteSlice> stored =
+ rows.code == null ? UnaryOperator.identity() : rows.code.encoder(context.files());
     RowReader reader = new RowReader(context, rows.part, Stream.empty());
     Iterator<SnapshotPart.Piece> pieces = rows.part.pieces().iterator();
     return new RowCursor() {
@@ -88,7 +91,7 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
           row = 0;
           end = chunk.rows();
         }
-        return KeyedRow.ofNumber(version++, values.apply(row++));
+        return KeyedRow.ofNumber(version++, stored.apply(values.apply(row++)));
       }
     };
   }

@@ -22,18 +22,18 @@ import org.evenmatch.table.ByteSlice;
  *
  * <pre>
  * row  := id (skip* step value)* end      the loaded fields, by their names
- * step := 0xF8 + n                        the value is of the field n after the last one, n up to 5
- * skip := 0xFE                            adds six fields to the step
+ * step := 0xF8 + n                        the value is of the field n after the last one, n up to 3
+ * skip := 0xFE                            adds four fields to the step
  * end  := 0xFF
  * </pre>
  *
- * UTF-8 has none of these bytes. They repeat from row to row, which lengths would not.
+ * UTF-8 has none of these bytes. They repeat from row to row, which lengths would not. A {@link RowCode} needs the two that are left.
  */
 public final class VersionRows {
   private static final int STEP = 0xF8;
   private static final int SKIP = 0xFE;
   private static final int END = 0xFF;
-  private static final int SKIPPED_FIELDS = SKIP - STEP;
+  private static final int SKIPPED_FIELDS = 4;
 
   /** So many rows are written together, a column at a time, which reads memory in order. */
   private static final int BATCH_ROWS = 128;
@@ -76,7 +76,7 @@ public final class VersionRows {
     bytes += row.end() - row.position();
     int field = 0;
     for (int step = STEP; step != END; step = row.readByte()) {
-      field += step - STEP;
+      field += step == SKIP ? SKIPPED_FIELDS : step - STEP;
       if (step != SKIP) {
         int start = row.position();
         row.skip(valueEnd(row) - start);

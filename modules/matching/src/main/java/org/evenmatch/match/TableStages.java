@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.RowCode;
+import org.evenmatch.analysis.change.ChangeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -35,11 +37,11 @@ final class TableStages {
   private static final double NANOS_PER_ROW = 3000;
   private static final double NANOS_PER_POSTING = 200;
 
-  /** Fewer records do not repay a dictionary. */
+  /** Fewer records do not repay a dictionary or a code. */
   private static final int LEAST_TRAINED_RECORDS = 1 << 14;
 
-  /** Nor do shorter ones, of which a page has enough to learn from. */
-  private static final int LEAST_TRAINED_BYTES = 200;
+  /** Shorter ones get a code. */
+  private static final int LEAST_DICTIONARY_BYTES = 200;
 
   private static final int SAMPLED_SEGMENTS = 16;
 
@@ -78,23 +80,22 @@ final class TableStages {
             Math.max(MOST_SHARDS, resources.threads()));
   }
 
-  /** For a full job. It starts to train the dictionary. */
+  /** For a full job. It starts to train the compression of rows. */
   static TableStages first(
       FlowContext flow,
       JobSpec job,
       Snapshot snapshot,
       List<PassInput.Scan> parts,
       PlanResources resources) {
-    boolean trains =
-        rowsOf(parts) >= LEAST_TRAINED_RECORDS
-            && snapshot.rawBytes(job.loadedFields()) >= LEAST_TRAINED_BYTES * snapshot.rows();
-    Supplier<TableLayout> format = trains ? trainDictionary(flow, parts) : () -> JobTables.ROWS;
+    boolean large =
+ snapshot.rawBytes(job.loadedFields()) >= LEAST_DICTIONARY_BYTES * snapshot.rows();
     LayeredTable noKeys = LayeredTable.empty(JobTables.KEYS);
     long postings = rowsOf(parts) * (1 + job.blocking().size());
     return new TableStages(
         flow,
         resources,
-        () -> new JobTables(LayeredTable.empty(format.get()), noKeys, 0, BigKeys.NONE),
+        rowsOf(parts) >= LEAST_TRAINED_RECORDS
+ ? train(flow, parts, large) : () -> JobTables.empty(JobTables.ROWS),
         parts,
         0,
         LayerMerge.forUpdate(noKeys, postings, Long.MAX_VALUE),
@@ -171,6 +172,7 @@ final class TableStages {
           new JobTables(
               joinSettled(
                   apply(rows, parent.rows(), saved.stream().map(SaveTablesWork.Summary::rows))),
+ parent.code(),
               apply(keys, parent.keys(), saved.stream().map(SaveTablesWork.Summary::keys)),
               parent.nextNumber() + added,
               round.layout().changes() == null ? round.layout().big() : parent.numbered());
@@ -197,30 +199,33 @@ final class TableStages {
 
   /** New rows follow all older ones, so the first part's task copies the last of those. */
   private List<Task<SaveTablesWork.Summary>> rowTasks(LayerMerge merge) {
+    RowCode code = before.get().code();
     List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>();
     if (came.isEmpty() && merge.layers().isEmpty()) {
       return tasks;
     }
     List<HashSpan> older = merge.spans(1 + (int) (merge.rows() / COPIED_ROWS_PER_TASK));
     for (HashSpan span : older.subList(0, older.size() - (came.isEmpty() ? 0 : 1))) {
-      tasks.add(rowTask(merge, span, new SnapshotPart(List.of()), 0, worker(tasks.size())));
+      PassInput.Scan none = new PassInput.Scan(new SnapshotPart(List.of()), worker(tasks.size()), ChangeKind.CAME, 0);
+tasks.add(rowTask(merge, span, none, code));
     }
     long first = older.getLast().first();
     for (PassInput.Scan scan : came) {
       long end = scan.firstVersion() + scan.part().rows();
       HashSpan span = new HashSpan(first, end - 1);
-      tasks.add(rowTask(merge, span, scan.part(), scan.firstVersion(), scan.worker()));
+      tasks.add(rowTask(merge, span, scan, code));
       first = end;
     }
     return tasks;
   }
 
   private static Task<SaveTablesWork.Summary> rowTask(
-      LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion, String worker) {
+      LayerMerge merge, HashSpan span, PassInput.Scan scan, @Nullable RowCode code) {
+ SnapshotPart part = scan.part();
     LayerMerge own = merge.within(span);
     SaveTablesWork work =
-        new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, firstVersion), null);
-    return new Task<>(work, List.of(), worker, 0, NANOS_PER_ROW * (part.rows() + own.rows()))
+        new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, scan.firstVersion(), code), null);
+    return new Task<>(work, List.of(), scan.worker(), 0, NANOS_PER_ROW * (part.rows() + own.rows()))
         .withLocalBytes(part.bytes());
   }
 
@@ -250,8 +255,8 @@ final class TableStages {
     return resources.workers().get(number % resources.workers().size()).id();
   }
 
-  private static Supplier<TableLayout> trainDictionary(
-      FlowContext flow, List<PassInput.Scan> parts) {
+  private static Supplier<JobTables> train(
+      FlowContext flow, List<PassInput.Scan> parts, boolean large) {
     List<SnapshotPart.Piece> pieces =
         parts.stream().flatMap(scan -> scan.part().pieces().stream()).toList();
     int count = Math.min(SAMPLED_SEGMENTS, pieces.size());
@@ -259,14 +264,14 @@ final class TableStages {
         IntStream.range(0, count)
             .mapToObj(at -> pieces.get((int) ((long) at * pieces.size() / count)).segment())
             .toList();
-    Task<TableLayout> task =
+    Task<JobTables> task =
         new Task<>(
-            new RowDictionaryWork(sampled),
+            new RowDictionaryWork(sampled, large),
             List.of(),
             parts.getFirst().worker(),
             0,
             NANOS_PER_ROW * LEAST_TRAINED_RECORDS);
-    Stage<TableLayout> stage = flow.submit("row-dictionary", TableLayout.class, List.of(task));
+    Stage<JobTables> stage = flow.submit("row-dictionary", JobTables.class, List.of(task));
     return () -> stage.await().getFirst().summary();
   }
 

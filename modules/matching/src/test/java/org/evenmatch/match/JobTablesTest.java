@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.evenmatch.files.FileRefs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -88,6 +89,39 @@ class JobTablesTest {
     nights.first(new LocalFlows(1, 128 << 10, files), keys -> keys);
 
     nights.checkTables();
+  }
+
+  @Test
+  void shortRowsOfALargeJobAreCodedAndSoAreLaterOnesUnlikeThem() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(8), 10);
+    Random random = new Random(8);
+    nights.load(
+        IntStream.range(0, 17_000)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    id -> "g" + id,
+                    _ -> version("x" + random.nextInt(50_000), "no " + random.nextLong()))));
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.first(flows, keys -> keys);
+    JobTables tables = nights.last.analysis().tables();
+    // Compressed pages take 24 bytes a row.
+    assertThat(FileRefs.bytesIn(tables.rows()) / tables.nextNumber()).isLessThan(21);
+    assertThat(tables.files()).contains(tables.code().file());
+
+    for (String title : List.of("\0 北京 \uDBFF\uDFFF", "Ünlike".repeat(20_000))) {
+      Map<String, Version> before = nights.live;
+      nights.load(Map.of("é" + title.length(), version("x7", title), "g5", version("x7", title)));
+
+      assertThat(nights.read(nights.next(flows).manifest().sources()))
+          .isNotEmpty()
+          .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs());
+    }
+    nights.checkTables();
+  }
+
+  private static Optional<Version> version(String work, String title) {
+    return Optional.of(new Version(Map.of("work", List.of(work), "title", List.of(title))));
   }
 
   private RoundNights nights(Shape shape, Random random, int size) {

@@ -268,7 +268,7 @@ final class RoundNights {
                   .orElseThrow()
                   .number();
           VersionRows rows = new VersionRows(job);
-          rows.add(tables.rows().find(files, number).findFirst().orElseThrow().reader());
+          rows.add(tables.rowsOf(files, number).stream().findFirst().orElseThrow().value().reader());
           RecordChunk stored = rows.take();
           assertThat(stored.ids().text(0)).isEqualTo(id);
           job.loadedFields()

@@ -36,7 +36,10 @@ public record TableLayout(
   public enum Values {
     BYTES,
     /** {@link ByteSlice#ofNumber Numbers}. */
-    NUMBERS
+    NUMBERS,
+
+    /** Bytes that are compressed already. */
+    CODED
   }
 
   /** What a layer does to the rows under it. */
@@ -69,7 +72,7 @@ public record TableLayout(
     return new TableLayout(keys, values, layering, pageBytes, dictionary, false);
   }
 
-  /** Gaps between numbers do not shrink any further. */
+  /** Coded values and gaps between numbers do not shrink any further. */
   boolean compresses() {
     return keys == Keys.BYTES || values == Values.BYTES;
   }

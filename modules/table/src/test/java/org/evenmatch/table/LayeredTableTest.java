@@ -211,7 +211,7 @@ class LayeredTableTest {
     return LongStream.generate(() -> random.nextLong(random.nextBoolean() ? 3 : 1L << 61))
         .limit(count)
         .mapToObj(
-            n -> format.values() == Values.BYTES ? ByteSlice.of("v" + n) : ByteSlice.ofNumber(n))
+            n -> format.values() == Values.NUMBERS ? ByteSlice.ofNumber(n) : ByteSlice.of("v" + n))
         .map(key::with)
         .toList();
   }

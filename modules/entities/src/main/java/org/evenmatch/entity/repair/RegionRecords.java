@@ -57,8 +57,7 @@ final class RegionRecords {
         };
     ids.stream().map(fetched::get).filter(Objects::nonNull).forEach(add);
     // A copy lets the page go.
-    live.rows()
-        .probe(
+    live.rowsOf(
             files,
             versions(files, live, ids.stream().filter(id -> !fetched.containsKey(id)).toList()))
         .forEach(row -> add.accept(ByteSlice.of(row.value().toArray())));
