@@ -1,12 +1,12 @@
 package org.evenmatch.analysis;
 
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.table.RowCursor;
-import org.evenmatch.table.KeyedRow;
-import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileList;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.table.KeyedRow;
 import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.RowCursor;
 import org.evenmatch.table.TableLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables through which a job's records are found by look-ups. Each version of a record has a
@@ -18,7 +18,8 @@ import org.evenmatch.table.TableLayout;
  * @param nextNumber no version has had this number or a higher one
  * @param numbered the big keys of the last full job
  */
-public record JobTables(LayeredTable rows, @Nullable RowCode code, LayeredTable keys, long nextNumber, BigKeys numbered)
+public record JobTables(
+    LayeredTable rows, @Nullable RowCode code, LayeredTable keys, long nextNumber, BigKeys numbered)
     implements FileList {
   /** For a page of over 8 KiB, Zstandard would first copy the tables of its dictionary. */
   public static final TableLayout ROWS =

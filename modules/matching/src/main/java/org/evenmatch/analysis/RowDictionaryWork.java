@@ -8,7 +8,6 @@ import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.table.ByteSlice;
-import org.evenmatch.table.TableLayout;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

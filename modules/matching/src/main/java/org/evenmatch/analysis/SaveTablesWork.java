@@ -1,10 +1,10 @@
 package org.evenmatch.analysis;
 
-import java.util.function.UnaryOperator;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.segment.RowReader;
@@ -17,6 +17,7 @@ import org.evenmatch.table.HashSpan;
 import org.evenmatch.table.KeyedRow;
 import org.evenmatch.table.LayerMerge;
 import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.table.SortedTable;
 import org.evenmatch.table.TablePack;
 import org.evenmatch.task.TaskContext;
@@ -30,10 +31,15 @@ import org.jspecify.annotations.Nullable;
 public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
     implements Work<SaveTablesWork.Summary> {
   /** A span of the rows, in which lie the records of a part. */
-  public record RowSpan(LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion, @Nullable RowCode code) {}
+  public record RowSpan(
+      LayerMerge merge,
+      HashSpan span,
+      SnapshotPart part,
+      long firstVersion,
+      @Nullable RowCode code) {}
 
-  /** A span of the keys, whose new rows are a partition of the task's input. */
-  public record KeySpan(LayerMerge merge, HashSpan span, int partition) {}
+  /** A span of the keys, whose new rows are the task's input. */
+  public record KeySpan(LayerMerge merge, ShardRange shards, int shard) {}
 
   /** What it stored, and the postings that it got. */
   public record Summary(SortedTable rows, SortedTable keys, Checksum postings) implements Packed {}
@@ -51,13 +57,14 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
     }
     if (keys != null) {
       try (KeyPostings.Receiver postings =
-          new KeyPostings.Receiver(context, keys.partition, keys.span)) {
+          new KeyPostings.Receiver(context, keys.shards, keys.shard)) {
         received = postings.received();
         boolean merges = keys.merge.rows() > 0 || postings.cancels();
         storedKeys =
             merges
                 ? pack.add(
-                    keys.merge.format(), keys.merge.read(files, keys.span, postings.sorted()))
+                    keys.merge.format(),
+                    keys.merge.read(files, keys.shards.span(keys.shard), postings.sorted()))
                 : pack.write(keys.merge.format(), postings::writeTo);
       }
     }
@@ -69,7 +76,7 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
     JobSpec job = RunJob.uncounted(context);
     VersionRows code = new VersionRows(job);
     UnaryOperator<ByteSlice> stored =
- rows.code == null ? UnaryOperator.identity() : rows.code.encoder(context.files());
+        rows.code == null ? UnaryOperator.identity() : rows.code.encoder(context.files());
     RowReader reader = new RowReader(context, rows.part, Stream.empty());
     Iterator<SnapshotPart.Piece> pieces = rows.part.pieces().iterator();
     return new RowCursor() {

@@ -27,7 +27,8 @@ import org.evenmatch.table.ByteSlice;
  * end  := 0xFF
  * </pre>
  *
- * UTF-8 has none of these bytes. They repeat from row to row, which lengths would not. A {@link RowCode} needs the two that are left.
+ * UTF-8 has none of these bytes. They repeat from row to row, which lengths would not. A {@link
+ * RowCode} needs the two that are left.
  */
 public final class VersionRows {
   private static final int STEP = 0xF8;

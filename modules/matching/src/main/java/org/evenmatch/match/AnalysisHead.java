@@ -144,7 +144,8 @@ record AnalysisHead(
 
   private JobTables tablesOver(StoredAnalysis under) {
     JobTables old = Objects.requireNonNull(under.tables());
-    return new JobTables(rows.over(old.rows()), old.code(), keys.over(old.keys()), nextNumber, old.numbered());
+    return new JobTables(
+        rows.over(old.rows()), old.code(), keys.over(old.keys()), nextNumber, old.numbered());
   }
 
   /** An analysis, a head, or the number of another version. */

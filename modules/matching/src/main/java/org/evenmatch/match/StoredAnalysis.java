@@ -80,7 +80,8 @@ public record StoredAnalysis(
   /** The same, after layers of the table of keys have been merged. */
   StoredAnalysis withKeys(LayeredTable keys) {
     JobTables old = Objects.requireNonNull(tables);
-    JobTables merged = new JobTables(old.rows(), old.code(), keys, old.nextNumber(), old.numbered());
+    JobTables merged =
+        new JobTables(old.rows(), old.code(), keys, old.nextNumber(), old.numbered());
     return new StoredAnalysis(code, big, numberedKeys, blocks, merged, leastTiles);
   }
 

@@ -1,18 +1,17 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.RowCode;
-import org.evenmatch.analysis.change.ChangeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.analysis.BigKeys;
 import org.evenmatch.analysis.Checksum;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.RowCode;
 import org.evenmatch.analysis.RowDictionaryWork;
 import org.evenmatch.analysis.SaveTablesWork;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
@@ -22,7 +21,6 @@ import org.evenmatch.table.LayerMerge;
 import org.evenmatch.table.LayeredTable;
 import org.evenmatch.table.ShardRange;
 import org.evenmatch.table.SortedTable;
-import org.evenmatch.table.TableLayout;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
@@ -88,14 +86,15 @@ final class TableStages {
       List<PassInput.Scan> parts,
       PlanResources resources) {
     boolean large =
- snapshot.rawBytes(job.loadedFields()) >= LEAST_DICTIONARY_BYTES * snapshot.rows();
+        snapshot.rawBytes(job.loadedFields()) >= LEAST_DICTIONARY_BYTES * snapshot.rows();
     LayeredTable noKeys = LayeredTable.empty(JobTables.KEYS);
     long postings = rowsOf(parts) * (1 + job.blocking().size());
     return new TableStages(
         flow,
         resources,
         rowsOf(parts) >= LEAST_TRAINED_RECORDS
- ? train(flow, parts, large) : () -> JobTables.empty(JobTables.ROWS),
+            ? train(flow, parts, large)
+            : () -> JobTables.empty(JobTables.ROWS),
         parts,
         0,
         LayerMerge.forUpdate(noKeys, postings, Long.MAX_VALUE),
@@ -172,7 +171,7 @@ final class TableStages {
           new JobTables(
               joinSettled(
                   apply(rows, parent.rows(), saved.stream().map(SaveTablesWork.Summary::rows))),
- parent.code(),
+              parent.code(),
               apply(keys, parent.keys(), saved.stream().map(SaveTablesWork.Summary::keys)),
               parent.nextNumber() + added,
               round.layout().changes() == null ? round.layout().big() : parent.numbered());
@@ -206,8 +205,9 @@ final class TableStages {
     }
     List<HashSpan> older = merge.spans(1 + (int) (merge.rows() / COPIED_ROWS_PER_TASK));
     for (HashSpan span : older.subList(0, older.size() - (came.isEmpty() ? 0 : 1))) {
-      PassInput.Scan none = new PassInput.Scan(new SnapshotPart(List.of()), worker(tasks.size()), ChangeKind.CAME, 0);
-tasks.add(rowTask(merge, span, none, code));
+      PassInput.Scan none =
+          new PassInput.Scan(new SnapshotPart(List.of()), worker(tasks.size()), ChangeKind.CAME, 0);
+      tasks.add(rowTask(merge, span, none, code));
     }
     long first = older.getLast().first();
     for (PassInput.Scan scan : came) {
@@ -221,10 +221,11 @@ tasks.add(rowTask(merge, span, none, code));
 
   private static Task<SaveTablesWork.Summary> rowTask(
       LayerMerge merge, HashSpan span, PassInput.Scan scan, @Nullable RowCode code) {
- SnapshotPart part = scan.part();
+    SnapshotPart part = scan.part();
     LayerMerge own = merge.within(span);
     SaveTablesWork work =
-        new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, scan.firstVersion(), code), null);
+        new SaveTablesWork(
+            new SaveTablesWork.RowSpan(own, span, part, scan.firstVersion(), code), null);
     return new Task<>(work, List.of(), scan.worker(), 0, NANOS_PER_ROW * (part.rows() + own.rows()))
         .withLocalBytes(part.bytes());
   }
@@ -244,7 +245,7 @@ tasks.add(rowTask(merge, span, none, code));
     int partition = range.first() + shard;
     Stage<?> senders = round.stage();
     return new Task<>(
-        new SaveTablesWork(rows, new SaveTablesWork.KeySpan(keys.within(span), span, partition)),
+        new SaveTablesWork(rows, new SaveTablesWork.KeySpan(keys.within(span), range, shard)),
         List.of(new Input(senders.name(), 0, senders.size(), partition, partition + 1)),
         worker((int) ((long) shard * resources.workers().size() / shards)),
         0,

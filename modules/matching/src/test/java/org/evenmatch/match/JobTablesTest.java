@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.files.FileRefs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileRefs;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.match.RoundNights.Shape;
 import org.evenmatch.match.RoundNights.Version;

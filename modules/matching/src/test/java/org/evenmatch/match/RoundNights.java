@@ -268,7 +268,8 @@ final class RoundNights {
                   .orElseThrow()
                   .number();
           VersionRows rows = new VersionRows(job);
-          rows.add(tables.rowsOf(files, number).stream().findFirst().orElseThrow().value().reader());
+          rows.add(
+              tables.rowsOf(files, number).stream().findFirst().orElseThrow().value().reader());
           RecordChunk stored = rows.take();
           assertThat(stored.ids().text(0)).isEqualTo(id);
           job.loadedFields()

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Stored rows in order. A key's rows may go on over pages and pieces.
  *
  * <p>A piece is a run of {@linkplain RowPageWriter pages}, an index, and in a layer a {@linkplain
- * KeyFilterBits filter}. A page is a Zstandard frame, unless its keys are numbers and its values numbers or coded.
- * The index has, for each page, the first and last hash and the offset of the page's end.
+ * KeyFilterBits filter}. A page is a Zstandard frame, unless its keys are numbers and its values
+ * numbers or coded. The index has, for each page, the first and last hash and the offset of the
+ * page's end.
  */
 public record SortedTable(List<Piece> pieces, TableLayout format) implements FileList {
   public static final SortedTable EMPTY = new SortedTable(List.of());
