@@ -1,10 +1,13 @@
 package org.evenmatch.analysis;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.segment.RowReader;
@@ -19,6 +22,7 @@ import org.evenmatch.table.LayerMerge;
 import org.evenmatch.table.RowCursor;
 import org.evenmatch.table.ShardRange;
 import org.evenmatch.table.SortedTable;
+import org.evenmatch.table.SortedTableWriter;
 import org.evenmatch.table.TablePack;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -38,8 +42,8 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
       long firstVersion,
       @Nullable RowCode code) {}
 
-  /** A span of the keys, whose new rows are the task's input. */
-  public record KeySpan(LayerMerge merge, ShardRange shards, int shard) {}
+  /** A span of the keys, whose new rows are some of the {@code shards}, and the task's input. */
+  public record KeySpan(LayerMerge merge, ShardRange shards, int firstShard, int endShard) {}
 
   /** What it stored, and the postings that it got. */
   public record Summary(SortedTable rows, SortedTable keys, Checksum postings) implements Packed {}
@@ -50,26 +54,36 @@ public record SaveTablesWork(@Nullable RowSpan rows, @Nullable KeySpan keys)
     TablePack pack = new TablePack(files, context.sink(), context.memory());
     Supplier<SortedTable> storedRows = () -> SortedTable.EMPTY;
     Supplier<SortedTable> storedKeys = storedRows;
-    Checksum received = Checksum.ZERO;
+    List<Checksum> received = new ArrayList<>();
     if (rows != null) {
       storedRows =
           pack.add(rows.merge.format(), rows.merge.read(files, rows.span, read(context, rows)));
     }
     if (keys != null) {
-      try (KeyPostings.Receiver postings =
-          new KeyPostings.Receiver(context, keys.shards, keys.shard)) {
-        received = postings.received();
-        boolean merges = keys.merge.rows() > 0 || postings.cancels();
-        storedKeys =
-            merges
-                ? pack.add(
-                    keys.merge.format(),
-                    keys.merge.read(files, keys.shards.span(keys.shard), postings.sorted()))
-                : pack.write(keys.merge.format(), postings::writeTo);
-      }
+      storedKeys =
+          pack.write(
+              keys.merge.format(),
+              table ->
+                  IntStream.range(keys.firstShard, keys.endShard)
+                      .forEach(shard -> received.add(write(context, keys, shard, table))));
     }
     pack.save();
-    return new Summary(storedRows.get(), storedKeys.get(), received);
+    return new Summary(storedRows.get(), storedKeys.get(), Checksum.sum(received.stream()));
+  }
+
+  private static Checksum write(
+      TaskContext context, KeySpan keys, int shard, SortedTableWriter table) {
+    context.progress(0);
+    try (KeyPostings.Receiver postings = new KeyPostings.Receiver(context, keys.shards, shard)) {
+      if (keys.merge.rows() > 0 || postings.cancels()) {
+        keys.merge
+            .read(context.files(), keys.shards.span(shard), postings.sorted())
+            .forEach(table::add);
+      } else {
+        postings.writeTo(table);
+      }
+      return postings.received();
+    }
   }
 
   private static RowCursor read(TaskContext context, RowSpan rows) {

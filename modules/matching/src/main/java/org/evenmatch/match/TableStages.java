@@ -71,11 +71,11 @@ final class TableStages {
     this.came = came;
     this.went = went;
     this.keys = keys;
+    int needed =
+        Math.clamp(Math.ceilDiv(postings + keys.rows(), POSTINGS_PER_SHARD), 1, MOST_SHARDS);
+    int threads = resources.threads();
     shards =
-        Math.clamp(
-            Math.ceilDiv(postings + keys.rows(), POSTINGS_PER_SHARD),
-            1,
-            Math.max(MOST_SHARDS, resources.threads()));
+        needed < threads && needed < MOST_SHARDS ? needed : Math.ceilDiv(needed, threads) * threads;
   }
 
   /** For a full job. It starts to train the compression of rows. */
@@ -129,12 +129,17 @@ final class TableStages {
     }
   }
 
-  /** The same for its keys, which a further round saves again. */
+  /**
+   * The same for its keys, which a further round saves again. Each task costs a request to every
+   * worker, so a thread has only one.
+   */
   void startKeys(AnalysisRound round) {
     if (startsEarly(round)) {
       earlyKeys =
           flow.submitFiller(
-              round.name("tables"), SaveTablesWork.Summary.class, keyTasks(round, null));
+              round.name("tables"),
+              SaveTablesWork.Summary.class,
+              keyTasks(round, Math.min(shards, resources.threads()), null));
     }
   }
 
@@ -184,7 +189,8 @@ final class TableStages {
     List<Task<SaveTablesWork.Summary>> tasks = rowTasks(rows);
     boolean together = tasks.size() == 1 && shards == 1;
     tasks.addAll(
-        keyTasks(round, together ? ((SaveTablesWork) tasks.removeFirst().work()).rows() : null));
+        keyTasks(
+            round, shards, together ? ((SaveTablesWork) tasks.removeFirst().work()).rows() : null));
     return flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
   }
 
@@ -230,26 +236,32 @@ final class TableStages {
         .withLocalBytes(part.bytes());
   }
 
+  /** So many tasks, which must divide the shards. */
   private List<Task<SaveTablesWork.Summary>> keyTasks(
-      AnalysisRound round, SaveTablesWork.@Nullable RowSpan rows) {
-    long postings = postingsOf(round).count();
-    return IntStream.range(0, shards)
-        .mapToObj(shard -> keyTask(round, shard, rows, postings))
-        .toList();
-  }
-
-  private Task<SaveTablesWork.Summary> keyTask(
-      AnalysisRound round, int shard, SaveTablesWork.@Nullable RowSpan rows, long postings) {
+      AnalysisRound round, int count, SaveTablesWork.@Nullable RowSpan rows) {
     ShardRange range = round.layout().postings();
-    HashSpan span = range.span(shard);
-    int partition = range.first() + shard;
     Stage<?> senders = round.stage();
-    return new Task<>(
-        new SaveTablesWork(rows, new SaveTablesWork.KeySpan(keys.within(span), range, shard)),
-        List.of(new Input(senders.name(), 0, senders.size(), partition, partition + 1)),
-        worker((int) ((long) shard * resources.workers().size() / shards)),
-        0,
-        NANOS_PER_POSTING * (postings + keys.rows()) / shards);
+    double cost = NANOS_PER_POSTING * (postingsOf(round).count() + keys.rows()) / count;
+    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>();
+    for (int first = 0; first < shards; first += shards / count) {
+      int end = first + shards / count;
+      HashSpan span = new HashSpan(range.span(first).first(), range.span(end - 1).last());
+      tasks.add(
+          new Task<>(
+              new SaveTablesWork(
+                  rows, new SaveTablesWork.KeySpan(keys.within(span), range, first, end)),
+              List.of(
+                  new Input(
+                      senders.name(),
+                      0,
+                      senders.size(),
+                      range.first() + first,
+                      range.first() + end)),
+              worker((int) ((long) first * resources.workers().size() / shards)),
+              0,
+              cost));
+    }
+    return tasks;
   }
 
   private String worker(int number) {

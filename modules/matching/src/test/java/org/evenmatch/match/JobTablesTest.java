@@ -120,6 +120,25 @@ class JobTablesTest {
     nights.checkTables();
   }
 
+  @Test
+  void aLargeJobsTablesStartBeforeItsTilesAndFollowItsLastRound() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(9), 10);
+    nights.load(
+        IntStream.range(0, 90_000)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    id -> "g" + id, id -> version(id < 3000 ? "giant" : "x" + id, "t"))));
+
+    nights.first(new LocalFlows(2, files), _ -> List.of());
+
+    assertThat(nights.stages)
+        .containsSubsequence(
+            "gather", "rows", "count", "tables", "tiles", "keys-2", "tables-2", "tiles-2")
+        .doesNotContain("rows-2");
+    nights.checkTables();
+  }
+
   private static Optional<Version> version(String work, String title) {
     return Optional.of(new Version(Map.of("work", List.of(work), "title", List.of(title))));
   }

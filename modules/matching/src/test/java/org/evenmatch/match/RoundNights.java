@@ -336,7 +336,7 @@ final class RoundNights {
     stages.clear();
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("submit")) {
+          if (method.getName().startsWith("submit")) {
             stages.add((String) arguments[0]);
           }
           try {
