@@ -92,7 +92,7 @@ record JobPlan(
           input.isOfChanges()
               ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
-      double[] speeds = resources.speeds(flow, round.name("speeds"));
+      double[] speeds = resources.speeds(flow, round.name("speeds"), input.holders());
       if (input.tables() != null) {
         input.tables().startRows(round);
       }

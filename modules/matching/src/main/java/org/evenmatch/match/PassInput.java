@@ -1,8 +1,10 @@
 package org.evenmatch.match;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.evenmatch.analysis.CodeSample;
 import org.evenmatch.analysis.EntryCode;
@@ -147,6 +149,17 @@ record PassInput(
   /** The same for so many records like those on which a code was trained. */
   static long entryBytes(JobSpec job, EntryCode code, long records) {
     return records * ((long) code.textBytes() + KEY_BYTES_PER_RECORD) * job.blocking().size();
+  }
+
+  /** The nodes that hold some of a whole snapshot. A change round names none. */
+  Set<String> holders() {
+    Set<String> holders = new HashSet<>();
+    for (Source source : parts) {
+      if (!isOfChanges() && source instanceof Scan scan) {
+        scan.part().pieces().forEach(piece -> holders.addAll(piece.segment().file().holders()));
+      }
+    }
+    return holders;
   }
 
   boolean isOfChanges() {

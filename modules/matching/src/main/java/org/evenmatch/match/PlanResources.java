@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Speeds;
@@ -57,8 +58,12 @@ record PlanResources(List<FlowContext.Worker> workers) {
         worker.id(), worker.name(), threads, worker.memory(), worker.memoryAlone());
   }
 
-  /** Decides the workers' speeds, as ratios to the median, from the run's tasks so far. */
-  double[] speeds(FlowContext flow, String name) {
+  /**
+   * Decides the workers' {@link Speeds#ratios}, from the run's tasks so far.
+   *
+   * @param holders the nodes that have some of those tasks' input
+   */
+  double[] speeds(FlowContext flow, String name, Set<String> holders) {
     return flow.decide(
         name,
         double[].class,
@@ -67,7 +72,8 @@ record PlanResources(List<FlowContext.Worker> workers) {
           return Speeds.ratios(
               workers.stream()
                   .mapToDouble(worker -> speeds.getOrDefault(worker.id(), Double.NaN))
-                  .toArray());
+                  .toArray(),
+              worker -> holders.contains(workers.get(worker).id()));
         });
   }
 

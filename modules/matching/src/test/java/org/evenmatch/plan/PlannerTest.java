@@ -43,7 +43,8 @@ class PlannerTest {
             new Planner.HeavyBlock(40, tiles, 10, -1, 0),
             new Planner.HeavyBlock(40, tiles, 1, -1, 0));
     double[] weights =
-        Speeds.forCostlyPairs(Speeds.ratios(new double[] {0.5, 0.95, 1, 1, 1.05, 2, Double.NaN}));
+        Speeds.forCostlyPairs(
+            Speeds.ratios(new double[] {0.5, 0.95, 1, 1, 1.05, 2, Double.NaN}, _ -> true));
     Planner planner = new Planner(weights.length);
     long[] costly = new long[weights.length];
     for (Planner.TileTask task :
