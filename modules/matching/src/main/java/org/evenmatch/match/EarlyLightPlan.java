@@ -64,7 +64,7 @@ record EarlyLightPlan(int endClass) {
     for (int sizeClass = 2; sizeClass < MOST_COUNTED_CLASSES; sizeClass++) {
       for (SmallBlocks.Shard shard : shards) {
         long more = shard.counts().asking(sizeClass, sizeClass + 1).owned();
-        if (loads.merge(shard.worker(), more, Long::sum) > most) {
+        if (loads.merge(shard.home(), more, Long::sum) > most) {
           return sizeClass == 2 ? NONE : new EarlyLightPlan(sizeClass);
         }
       }

@@ -63,7 +63,7 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
     int[] workerOf =
         planner.assignLight(
             items.stream().mapToLong(Item::pairs).toArray(),
-            items.stream().mapToInt(item -> workers.numberOf(item.shard.worker())).toArray(),
+            items.stream().mapToInt(item -> workers.numberOf(item.shard.home())).toArray(),
             task -> items.get(task).early);
     return new LightPlan(items, workerOf, planner);
   }

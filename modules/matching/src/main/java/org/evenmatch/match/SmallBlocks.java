@@ -47,8 +47,19 @@ final class SmallBlocks {
   private static final int TILES_DOMINATE = 10;
   private static final int LEAST_ENTRIES = 2000;
 
-  /** The counted blocks that one task of a stage wrote, which are of the shard {@code number}. */
-  record Shard(int number, Stage<ShardCounts> stage, int task, ShardCounts counts, String worker) {
+  /**
+   * The counted blocks that one task of a stage wrote, which are of the shard {@code number}.
+   *
+   * @param worker the one that counted them
+   * @param home where they should be scored. Pairs outside the plan's workers would spoil its mean.
+   */
+  record Shard(
+      int number,
+      Stage<ShardCounts> stage,
+      int task,
+      ShardCounts counts,
+      String worker,
+      String home) {
     Input blocks(int firstClass, int endClass) {
       return stage.partitions(task, firstClass, endClass);
     }
@@ -66,6 +77,7 @@ final class SmallBlocks {
   private final LightCosts costs;
   private final GroupLimits limits;
   private final int[] firstBuckets;
+  private final WorkerNumbers workers;
   private final List<String> planned;
   private final long entriesABucket;
   private final long bytesABucket;
@@ -103,7 +115,8 @@ final class SmallBlocks {
             LEAST_ANSWER_BYTES * resources.workers().size());
     limits = GroupLimits.of(resources.taskMemory());
     int[] workerOf = workersOfShards(resources, shards);
-    planned = Arrays.stream(workerOf).mapToObj(n -> resources.workers().get(n).id()).toList();
+    workers = new WorkerNumbers(resources.workers());
+    planned = Arrays.stream(workerOf).mapToObj(workers::idOf).toList();
     entriesABucket = round.smallEntries() / buckets;
     bytesABucket = bytes / buckets;
     // Uneven shards are uneven comparisons, which must then be a small part of the job's.
@@ -182,7 +195,7 @@ final class SmallBlocks {
   /** Waits for the first count, after which {@link #shards} has what that found. */
   void awaitCount() {
     for (Stage.Accepted<ShardCounts> shard : count.await()) {
-      first.add(new Shard(first.size(), count, first.size(), shard.summary(), shard.worker()));
+      first.add(counted(first.size(), count, first.size(), shard));
     }
     if (tooLarge().isEmpty()) {
       CoverageCheck.requireEqual(
@@ -208,7 +221,8 @@ final class SmallBlocks {
                   count,
                   shard.task(),
                   shard.counts().delivered(earlyClasses),
-                  shard.worker()));
+                  shard.worker(),
+                  shard.home()));
     }
     lateEntries = submit("late-entries", LateEntryWork.Summary.class, lateTasks(earlyClasses));
     // Those with wide members have not been counted yet.
@@ -226,7 +240,7 @@ final class SmallBlocks {
               List.of(
                   buckets(lateEntries, shard.number(), 0),
                   shard.blocks(CountWork.WAITING, CountWork.WAITING + 1)),
-              shard.worker(),
+              shard.home(),
               0,
               NANOS_PER_LATE_KEY * uncounted(shard)));
     }
@@ -244,7 +258,7 @@ final class SmallBlocks {
               new LateLightWork(
                   round.name("layout"), input.firstPartition(), input.endPartition(), limits),
               List.of(input),
-              shard.worker(),
+              shard.home(),
               shard.counts().owning(0, SizeClass.COUNT).owned(),
               costs.nanos(shard.counts())));
     }
@@ -328,7 +342,7 @@ final class SmallBlocks {
     List<Shard> waiting = waiting();
     for (Stage.Accepted<ShardCounts> task : again.await()) {
       int number = waiting.get(second.size()).number();
-      second.add(new Shard(number, again, second.size(), task.summary(), task.worker()));
+      second.add(counted(number, again, second.size(), task));
     }
     List<LateEntryWork.Summary> sent =
         entries.await().stream().map(Stage.Accepted::summary).toList();
@@ -349,6 +363,12 @@ final class SmallBlocks {
               .plus(Checksum.sum(sent.stream().map(LateEntryWork.Summary::entries))),
           sum(second, ShardCounts::received));
     }
+  }
+
+  private Shard counted(
+      int number, Stage<ShardCounts> stage, int task, Stage.Accepted<ShardCounts> done) {
+    String home = workers.numberOf(done.worker()) >= 0 ? done.worker() : planned.get(number);
+    return new Shard(number, stage, task, done.summary(), done.worker(), home);
   }
 
   /** Only blocks with wide members may add to the pairs that the first count has found. */
