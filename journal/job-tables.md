@@ -31,7 +31,7 @@ That has to be exact, so the numbered big keys have table keys that no other key
 
 ## What a full job pays
 
-All figures are for 129,339 real MARC records under the preset. The tables take 222 bytes a record, and the job's peak disk on five nodes rose from 208 to 285 MB.
+The tables have since become [cheaper, and start earlier](cheaper-tables.md). All figures are for 129,339 real MARC records under the preset. The tables take 222 bytes a record, and the job's peak disk on five nodes rose from 208 to 285 MB.
 
 | processor seconds of the job | without tables | with tables |
 | --- | --- | --- |

@@ -12,7 +12,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.JobTables;
+import org.evenmatch.analysis.VersionRows;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchWriter;
@@ -109,6 +112,31 @@ class MatchFaultsTest {
             new StageFaults(scratch, files, 64 << 20, flow, check)
                 .inEveryStage(StageFaults.Fault.THE_LEADER_AND_A_WORKER_DIE))
         .contains("light-early", "light");
+  }
+
+  /** So many records have two parts and coded rows. */
+  @Test
+  void whileTablesAreSavedEarly() {
+    int records = 17_000;
+    List<List<String>> keys =
+        IntStream.range(0, records).mapToObj(row -> List.of("k" + row / 2)).toList();
+    Consumer<byte[]> check =
+        result -> {
+          MatchResult.Analysis analysis = Wire.decode(result, MatchResult.class).analysis();
+          JobTables tables = StoredAnalysis.read(files, analysis.file()).orElseThrow().tables();
+          assertThat(tables.keys().storedRows()).isEqualTo(2 * records);
+          assertThat(
+                  tables.rowsOf(files, LongStream.range(0, records).toArray()).stream()
+                      .map(row -> VersionRows.idOf(row.value()).toString())
+                      .sorted()
+                      .toList())
+              .isEqualTo(IntStream.range(0, records).mapToObj(row -> id(row)).sorted().toList());
+        };
+
+    assertThat(
+            new StageFaults(scratch, files, 64 << 20, new MatchFlow(YAML, JOB, store(keys)), check)
+                .inEveryStage(StageFaults.Fault.THE_LEADER_AND_A_WORKER_DIE))
+        .contains("row-dictionary", "rows", "tables");
   }
 
   /** A giant block, six big ones that overlap in all ways, small ones, and some wide records. */
