@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.dataset.write.ChunkSlots;
+import org.evenmatch.dataset.write.ReusableRows;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.record.Column;
@@ -57,7 +59,22 @@ public final class TestSnapshots {
   /** Stores rows in chunks of a size. A null value is a deletion. */
   public static Batch batch(
       FileSink sink, Path scratch, String source, boolean replaces, List<Row> rows, int chunkRows) {
-    try (BatchWriter writer = new BatchWriter(sink, scratch, 3)) {
+    return write(new BatchWriter(sink, scratch, 3), source, replaces, rows, chunkRows);
+  }
+
+  /** The same for a dump, which reuses the rows of its source's batches. */
+  public static Batch dump(
+      MemoryFiles files, Path scratch, List<Batch> earlier, List<Row> rows, int chunkRows) {
+    ChunkSlots slots = new ChunkSlots(3);
+    try (ReusableRows reusable = ReusableRows.of(earlier, _ -> true, files, scratch, slots)) {
+      String source = earlier.getFirst().source();
+      return write(new BatchWriter(files, scratch, slots, reusable), source, true, rows, chunkRows);
+    }
+  }
+
+  private static Batch write(
+      BatchWriter writer, String source, boolean replaces, List<Row> rows, int chunkRows) {
+    try (writer) {
       for (int first = 0; first < rows.size(); first += chunkRows) {
         List<Row> some = rows.subList(first, Math.min(rows.size(), first + chunkRows));
         BitSet deletions = new BitSet();

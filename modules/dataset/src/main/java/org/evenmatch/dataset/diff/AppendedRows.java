@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -26,9 +27,9 @@ import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored rows that a few appended entries end and bring. Nothing is copied or compared, so a
- * record may go and come unchanged. The flow reads the new entries itself, and so gives its tasks
- * only those of the earlier index files that may hold their ids.
+ * The stored rows that a few appended entries end and bring, and a few {@link MovedRows}. Nothing
+ * is copied or compared, so a record may go and come unchanged. The flow reads the new entries
+ * itself, and so gives its tasks only those of the earlier index files that may hold their ids.
  *
  * @param rest the changes that are left to {@link ChangedRecords}, if any
  */
@@ -75,14 +76,14 @@ public record AppendedRows(
     List<SegmentRows> came = new ArrayList<>();
     List<List<IdHash>> named =
         small.stream().map(group -> readEntries(indexes, group, came)).toList();
-    boolean done =
-        large.isEmpty() && least.before().batches().isEmpty() && least.after().batches().isEmpty();
-    return new AppendedRows(
-        findEarlier(flow, name, small, named),
-        came,
-        done
-            ? null
-            : new SnapshotChanges(new Snapshot(large), least.before(), least.after(), null));
+    Optional<List<RewrittenRange>> few = RewrittenRange.ifFew(least);
+    List<SegmentRows> went = findEarlier(flow, name, small, named, few.orElse(List.of()), came);
+    Snapshot none = new Snapshot(List.of());
+    SnapshotChanges rest =
+        few.isPresent()
+            ? new SnapshotChanges(new Snapshot(large), none, none, null)
+            : new SnapshotChanges(new Snapshot(large), least.before(), least.after(), null);
+    return new AppendedRows(went, came, few.isPresent() && large.isEmpty() ? null : rest);
   }
 
   /** The groups' ranges rise and do not overlap, so each earlier batch takes one search. */
@@ -127,13 +128,20 @@ public record AppendedRows(
     return ids;
   }
 
+  /** Returns the rows that went, and adds those that came in the rewritten ranges. */
   private static List<SegmentRows> findEarlier(
-      FlowContext flow, String name, List<Group> groups, List<List<IdHash>> named) {
+      FlowContext flow,
+      String name,
+      List<Group> groups,
+      List<List<IdHash>> named,
+      List<RewrittenRange> ranges,
+      List<SegmentRows> came) {
     double total =
         IntStream.range(0, groups.size())
-            .mapToDouble(at -> nanos(groups.get(at), named.get(at).size()))
-            .sum();
-    if (total == 0) {
+                .mapToDouble(at -> nanos(groups.get(at), named.get(at).size()))
+                .sum()
+            + ranges.stream().mapToDouble(RewrittenRange::nanos).sum();
+    if (total == 0 && ranges.isEmpty()) {
       return List.of();
     }
     flow.expect(total);
@@ -169,7 +177,13 @@ public record AppendedRows(
               0,
               nanos));
     }
-    List<RowSelection> found = groups.stream().map(group -> new RowSelection(group.below)).toList();
+    List<RowSelection> found = new ArrayList<>();
+    groups.forEach(group -> found.add(new RowSelection(group.below)));
+    for (RewrittenRange range : ranges) {
+      found.add(new RowSelection(range.before()));
+      found.add(new RowSelection(range.after()));
+    }
+    tasks.addAll(FindMovedRows.tasks(ranges, groups.size(), each, placement));
     for (Stage.Accepted<FindEarlierRows.Found> task :
         flow.submit(name, FindEarlierRows.Found.class, tasks).await()) {
       int[] rows = task.summary().rows();
@@ -177,7 +191,12 @@ public record AppendedRows(
         found.get(rows[at]).add(rows[at + 1], rows[at + 2]);
       }
     }
-    return found.stream().flatMap(rows -> rows.bySegment().stream()).toList();
+    List<SegmentRows> went = new ArrayList<>();
+    for (int at = 0; at < found.size(); at++) {
+      boolean isLater = at >= groups.size() && (at - groups.size()) % 2 == 1;
+      (isLater ? came : went).addAll(found.get(at).bySegment());
+    }
+    return went;
   }
 
   private static double nanos(Group group, int ids) {

@@ -79,6 +79,19 @@ record ChangedBatches(Snapshot shared, Snapshot before, Snapshot after) {
         .toList();
   }
 
+  /** The same for two snapshots together. */
+  static List<RewrittenRange> byRange(Snapshot before, Snapshot after) {
+    List<Batch> all = Stream.concat(before.batches().stream(), after.batches().stream()).toList();
+    int firstAfter = before.batches().size();
+    return groups(all).stream()
+        .map(
+            group ->
+                new RewrittenRange(
+                    group.stream().sorted().filter(i -> i < firstAfter).map(all::get).toList(),
+                    group.stream().sorted().filter(i -> i >= firstAfter).map(all::get).toList()))
+        .toList();
+  }
+
   private static List<List<Integer>> groups(List<Batch> all) {
     List<Reach> reaches = new ArrayList<>();
     for (int batch = 0; batch < all.size(); batch++) {

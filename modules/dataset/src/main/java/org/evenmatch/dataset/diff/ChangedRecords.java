@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of the versions that went and came between two snapshots, at a cost of the change. Only
- * the batches since the earlier snapshot are read, and their ids are looked up there. A source with
- * a dump, an undo or a large load is left to a {@link SnapshotDiff}.
+ * the batches since the earlier snapshot are read, and their ids are looked up there. The same goes
+ * for the {@link MovedRows} of a dump or an undo. Large changes are left to a {@link SnapshotDiff}.
  *
  * @param records those that were added, changed or deleted, each once
  * @param batches all that only one of the snapshots has, and perhaps others of their sources
@@ -82,8 +82,16 @@ public record ChangedRecords(
         large.addAll(group);
       }
     }
+    Sides rewritten = new Sides(name, least.before(), least.after());
     if (rows != null) {
-      small = together(small, rows);
+      small = new ArrayList<>(together(small, rows));
+      List<RewrittenRange> few = RewrittenRange.ifFew(least).orElse(null);
+      if (few != null) {
+        for (RewrittenRange range : few) {
+          small.add(new CompareAppended.Group(range.after(), rows, range.before()));
+        }
+        rewritten = new Sides(name, new Snapshot(List.of()), new Snapshot(List.of()));
+      }
     }
     FlowContext own = new PrefixedFlowContext(flow, name);
     Stage<CompareAppended.Found> lookedUp = lookUp(own, small, DiffFields.of(fields));
@@ -97,10 +105,7 @@ public record ChangedRecords(
       task.summary().came().forEach(copy -> came.add(SnapshotDiff.located(copy, task.files())));
       records += task.summary().changed();
     }
-    for (Sides sides :
-        List.of(
-            new Sides(name, least.before(), least.after()),
-            new Sides(name + "-loads", new Snapshot(below), grown))) {
+    for (Sides sides : List.of(rewritten, new Sides(name + "-loads", new Snapshot(below), grown))) {
       SnapshotDiff diff =
           SnapshotDiff.upTo(
                   flow, sides.name, sides.before, sides.after, fields, mostRecords - records)
@@ -177,18 +182,26 @@ public record ChangedRecords(
 
   /** Slices that would each read all earlier segments again gain nothing. */
   private static int slices(CompareAppended.Group group, double taskNanos) {
-    long entries = entries(group.batches());
+    long entries = entries(group);
     int least = (int) Math.ceilDiv(entries, MOST_PER_TASK);
-    int wanted = (int) Math.min(entries, (long) (nanos(group, 1) / taskNanos));
+    long most = group.replaced() == null ? entries : RewrittenRange.MOST_SLICES;
+    int wanted = (int) Math.min(most, (long) (nanos(group, 1) / taskNanos));
     return wanted > least && 3 * nanos(group, wanted) < 2 * nanos(group, 1) ? wanted : least;
   }
 
   /** The time for one of so many slices. */
   private static double nanos(CompareAppended.Group group, int slices) {
-    long entries = Math.ceilDiv(entries(group.batches()), slices);
+    long entries = Math.ceilDiv(entries(group), slices);
+    RewrittenRange range = group.rewritten();
     return group.earlier().nanos(entries)
+        + (range == null ? 0 : range.nanos() / slices)
         + NANOS_PER_ENTRY * entries
         + NANOS_PER_BATCH * group.batches().size();
+  }
+
+  private static long entries(CompareAppended.Group group) {
+    RewrittenRange range = group.rewritten();
+    return range == null ? entries(group.batches()) : 1 + range.versions() / 2;
   }
 
   private static long entries(List<Batch> batches) {

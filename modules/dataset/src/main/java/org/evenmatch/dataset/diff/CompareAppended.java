@@ -25,6 +25,7 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the ids that some new batches name with their earlier records, and copies the versions
@@ -35,8 +36,20 @@ record CompareAppended(List<Group> groups, int slice, int slices, DiffFields fie
   /** New records are read once if they take no more than this, and otherwise twice. */
   private static final int HELD_BYTES = 1 << 20;
 
-  /** New batches in their order, and where the earlier records of their ids are. */
-  record Group(List<Batch> batches, EarlierRows earlier) {}
+  /**
+   * New batches in their order, and where the earlier records of their ids are.
+   *
+   * @param replaced the batches whose place they take, or null if they were appended
+   */
+  record Group(List<Batch> batches, EarlierRows earlier, @Nullable List<Batch> replaced) {
+    Group(List<Batch> batches, EarlierRows earlier) {
+      this(batches, earlier, null);
+    }
+
+    @Nullable RewrittenRange rewritten() {
+      return replaced == null ? null : new RewrittenRange(replaced, batches);
+    }
+  }
 
   /** The copies, with the {@link Packer}'s stand-ins, and the ids that have one. */
   record Found(List<Segment> went, List<Segment> came, long changed) implements Packed {}
@@ -63,19 +76,12 @@ record CompareAppended(List<Group> groups, int slice, int slices, DiffFields fie
     SortedMap<IdHash, byte[]> named = new TreeMap<>();
     RowSelection latest = new RowSelection(group.batches);
     FileSource files =
-        new FetchedParts(
-            context.files(),
-            group.batches.stream().flatMap(batch -> batch.parts().stream()).toList());
-    IndexMerge.run(
-        files,
-        group.batches.stream().map(Batch::index).toList(),
-        HashRange.slice(slice, slices),
-        (id, batch, position, isLatest) -> {
-          named.put(id, new byte[0]);
-          if (isLatest && IndexFile.holdsRow(position)) {
-            latest.add(batch, position);
-          }
-        });
+        group.replaced != null
+            ? context.files()
+            : new FetchedParts(
+                context.files(),
+                group.batches.stream().flatMap(batch -> batch.parts().stream()).toList());
+    readEntries(files, group, id -> named.put(id, new byte[0]), latest);
     if (named.isEmpty()) {
       return 0;
     }
@@ -127,6 +133,31 @@ record CompareAppended(List<Group> groups, int slice, int slices, DiffFields fie
       latest.read(context, files, fields, copy);
     }
     return changed.size();
+  }
+
+  /** Gives the ids that may have changed, and selects the rows that they have now. */
+  private void readEntries(
+      FileSource files, Group group, Consumer<IdHash> named, RowSelection latest) {
+    RewrittenRange range = group.rewritten();
+    if (range != null) {
+      for (MovedRows.Move move : MovedRows.find(files, range, slice, slices)) {
+        named.accept(move.id());
+        if (move.came() != null) {
+          latest.add(move.came().batch(), move.came().position());
+        }
+      }
+      return;
+    }
+    IndexMerge.run(
+        files,
+        group.batches.stream().map(Batch::index).toList(),
+        HashRange.slice(slice, slices),
+        (id, batch, position, isLatest) -> {
+          named.accept(id);
+          if (isLatest && IndexFile.holdsRow(position)) {
+            latest.add(batch, position);
+          }
+        });
   }
 
   private static RecordChunk select(RecordChunk chunk, IntPredicate wanted) {

@@ -32,7 +32,7 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
   /** A look-up costs about as much as passing so many entries. */
   private static final int ENTRIES_PER_PROBE = 2048;
 
-  private static final int PROBES_AT_ONCE = 32;
+  static final int PROBES_AT_ONCE = 32;
 
   /** The fences of a large index, or all of a small one, which the next round needs again. */
   private static final int SHARED_BYTES = 16 << 10;
@@ -69,14 +69,16 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
     return Math.min(ids, Math.ceilDiv(IndexFile.entriesOf(batch.index()), ENTRIES_PER_PROBE));
   }
 
+  static FileSource sharingSmallReads(FileSource store) {
+    return (file, offset, length) ->
+        length <= SHARED_BYTES
+            ? store.readShared(file, offset, length)
+            : store.read(file, offset, length);
+  }
+
   @Override
   public Found run(TaskContext context) {
-    FileSource store = context.files();
-    FileSource files =
-        (file, offset, length) ->
-            length <= SHARED_BYTES
-                ? store.readShared(file, offset, length)
-                : store.read(file, offset, length);
+    FileSource files = sharingSmallReads(context.files());
     List<Probe> probes = new ArrayList<>();
     for (int part = 0; part < parts.size(); part++) {
       for (int batch = 0; batch < parts.get(part).indexes.size(); batch++) {
@@ -104,7 +106,8 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
     return new Found(rows.toIntArray());
   }
 
-  private static List<HashRange> ranges(List<IdHash> ids, List<IndexFile> index) {
+  /** The ranges in which to read an index for some ascending ids. */
+  static List<HashRange> ranges(List<IdHash> ids, List<IndexFile> index) {
     if (index.isEmpty()) {
       return List.of();
     }

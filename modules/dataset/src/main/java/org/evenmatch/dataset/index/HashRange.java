@@ -1,6 +1,7 @@
 package org.evenmatch.dataset.index;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** An inclusive range of the upper halves of id hashes. */
 public record HashRange(long first, long last) {
@@ -13,7 +14,18 @@ public record HashRange(long first, long last) {
     return new HashRange(first, slice == slices - 1 ? Long.MAX_VALUE : first + width - 1);
   }
 
-  boolean holds(long high) {
+  /** So many ranges of about one width that together cover this. */
+  public List<HashRange> cut(int count) {
+    long width = Long.divideUnsigned(last - first, count);
+    return IntStream.range(0, count)
+        .mapToObj(
+            at ->
+                new HashRange(
+                    first + at * width, at == count - 1 ? last : first + (at + 1) * width - 1))
+        .toList();
+  }
+
+  public boolean holds(long high) {
     return first <= high && high <= last;
   }
 

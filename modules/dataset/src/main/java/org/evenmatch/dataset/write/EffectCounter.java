@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -18,6 +17,7 @@ import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexMerge;
+import org.evenmatch.dataset.index.RememberedReads;
 import org.evenmatch.dataset.read.ReplacedSources;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +52,6 @@ public final class EffectCounter {
     /** One of the batch's own rows has an id that is not live. */
     default void added(int row) {}
   }
-
-  private record Read(String file, int offset, int length) {}
 
   private final FileSource files;
   private final List<Batch> before;
@@ -122,7 +120,7 @@ public final class EffectCounter {
         Stream.concat(before.stream(), Stream.of(batch)).map(Batch::index).toList();
     boolean probing = probeCost() < mergeCost();
     boolean few = probing && entries(batch) <= SHARING_PROBES;
-    FileSource source = few ? remembering(files) : files;
+    FileSource source = few ? new RememberedReads(files) : files;
     Function<HashRange, BatchEffect> count =
         range -> {
           Tally tally = new Tally(ended, foreign, unknown, watcher);
@@ -170,13 +168,6 @@ public final class EffectCounter {
         HashRange.ALL,
         (id, _, _, _) -> hashes.add(new HashRange(id.high(), id.high())));
     return List.copyOf(hashes);
-  }
-
-  private static FileSource remembering(FileSource files) {
-    Map<Read, byte[]> reads = new ConcurrentHashMap<>();
-    return (file, offset, length) ->
-        reads.computeIfAbsent(
-            new Read(file.name(), offset, length), _ -> files.read(file, offset, length));
   }
 
   /** The rows that stay although the batch replaces its source, as their ids are not of it. */

@@ -13,6 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -45,7 +48,8 @@ class SnapshotDiffTest {
   private static final Set<String> V = Set.of("v");
 
   private final MemoryFiles files = new MemoryFiles();
-  private final Set<String> readFiles = new HashSet<>();
+  private final Set<String> readFiles = ConcurrentHashMap.newKeySet();
+  private final AtomicLong readBytes = new AtomicLong();
   @TempDir private Path scratch;
 
   @Test
@@ -87,6 +91,104 @@ class SnapshotDiffTest {
       batches.add(TestSnapshots.batch(files, scratch, source, replaces, rows, 9));
     }
     return new Snapshot(batches);
+  }
+
+  /** Pairs in either order stand for undos, and for rounds that span several dumps. */
+  @Test
+  void dumpsThatReuseRowsAgreeWithTwoMaps() {
+    int withTwins = 0;
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      List<Snapshot> history = new ArrayList<>(List.of(snapshot(batch(400, i -> row(i, 0)))));
+      for (int step = 0; step < 8; step++) {
+        history.add(nextOfSource(history, random));
+        Snapshot other = history.get(random.nextInt(step + 1));
+        check(history.get(step), history.getLast());
+        check(other, history.getLast());
+        check(history.getLast(), other);
+        withTwins +=
+            new RewrittenRange(other.batches(), history.getLast().batches()).twins().size();
+      }
+    }
+    assertThat(withTwins).isGreaterThan(100);
+  }
+
+  /** A small load, or a dump of any earlier state with a few changes. */
+  private Snapshot nextOfSource(List<Snapshot> history, Random random) {
+    List<Batch> batches = new ArrayList<>(history.getLast().batches());
+    boolean dumps = random.nextInt(3) > 0;
+    Map<String, String> rows = new TreeMap<>();
+    if (dumps) {
+      int back = random.nextBoolean() ? 0 : random.nextInt(history.size());
+      rows.putAll(TestSnapshots.read(files, history.reversed().get(back), 1));
+    }
+    for (int left = random.nextInt(4) + (dumps ? 0 : 1); left > 0; left--) {
+      Row row =
+          row(random.nextBoolean() ? random.nextInt(3) : random.nextInt(420), random.nextInt(3));
+      rows.put(row.id(), random.nextInt(4) == 0 ? null : row.value());
+    }
+    List<Row> all = new ArrayList<>();
+    rows.forEach((id, value) -> all.add(new Row(id, value)));
+    if (dumps) {
+      return snapshot(TestSnapshots.dump(files, scratch, batches, all, 50));
+    }
+    batches.add(TestSnapshots.batch(files, scratch, "a", false, all, 50));
+    return new Snapshot(batches);
+  }
+
+  @Test
+  void aRowThatTakesOverItsEarlierVersionsNumberIsFound() {
+    Snapshot first = snapshot(batch(400, i -> row(i, 0)));
+    Snapshot second = dump(first, 400, i -> row(i, i == 7 ? 1 : 0));
+    Snapshot third = dump(second, 400, i -> row(i, i == 7 ? 2 : 0));
+
+    RewrittenRange range = new RewrittenRange(second.batches(), third.batches());
+    assertThat(range.renumbered(range.twins().getFirst())).hasSize(1);
+    check(second, third);
+  }
+
+  @Test
+  void aDumpOfFewChangesTakesOneStageThatReadsLittleOfItsSource() {
+    int rows = 500_000;
+    Batch base = batch(rows, i -> row(i, 0));
+    Snapshot before = snapshot(base, batch(1, _ -> row(3, 1)));
+    Snapshot after = dump(before, rows, i -> row(i, i % 50_000 == 7 ? 1 : 0));
+    SnapshotChanges changes = SnapshotChanges.between(before, after);
+
+    assertThat(
+            run(flow -> assertThat(AppendedRows.of(flow, "rows", before, changes).rest()).isNull()))
+        .containsExactly("rows");
+    assertThat(readBytes.get()).isLessThan(base.bytes() / 50);
+    assertThat(run(flow -> assertThat(lookUp(flow, before, after).records()).isEqualTo(11)))
+        .containsExactly("job-look-up");
+    check(before, after);
+  }
+
+  @Test
+  void aDumpOfUnchangedRecordsTakesNoStage() {
+    Snapshot before = snapshot(batch(5000, i -> row(i, 0)));
+    Snapshot after = dump(before, 5000, i -> row(4999 - i, 0));
+    SnapshotChanges changes = SnapshotChanges.between(before, after);
+
+    run(flow -> assertThat(AppendedRows.of(flow, "rows", before, changes).rest()).isNull());
+    run(flow -> assertThat(lookUp(flow, before, after).records()).isZero());
+    assertThat(readFiles).isEmpty();
+  }
+
+  private Snapshot dump(Snapshot earlier, int rows, IntFunction<Row> row) {
+    List<Row> all = IntStream.range(0, rows).mapToObj(row).toList();
+    return snapshot(TestSnapshots.dump(files, scratch, earlier.batches(), all, 20_000));
+  }
+
+  private static Row row(int id, int version) {
+    return new Row("a:" + id, "v" + version);
+  }
+
+  /** As a job does, which has a way of its own to the earlier records. */
+  private static ChangedRecords lookUp(FlowContext flow, Snapshot before, Snapshot after) {
+    SnapshotChanges changes = SnapshotChanges.between(before, after);
+    EarlierRows rows = new BatchRows(before.batches());
+    return ChangedRecords.upTo(flow, "job", before, changes, V, rows, Long.MAX_VALUE).orElseThrow();
   }
 
   @Test
@@ -208,6 +310,12 @@ class SnapshotDiffTest {
           assertThat(read(flow, "found-went", found.went())).isEqualTo(went);
           assertThat(read(flow, "found-came", found.came())).isEqualTo(came);
           assertThat(found.records()).isEqualTo(ids);
+          if (BatchRows.suit(before.batches())) {
+            ChangedRecords ofJob = lookUp(flow, before, after);
+            assertThat(read(flow, "job-went", ofJob.went())).isEqualTo(went);
+            assertThat(read(flow, "job-came", ofJob.came())).isEqualTo(came);
+            assertThat(ofJob.records()).isEqualTo(ids);
+          }
           AppendedRows few =
               AppendedRows.of(flow, "few", before, SnapshotChanges.between(before, after));
           Map<String, String> ended = read(few.went());
@@ -260,6 +368,7 @@ class SnapshotDiffTest {
             new LocalRunner.Limits(3, 1, 8 << 20),
             (file, offset, length) -> {
               readFiles.add(file.name());
+              readBytes.addAndGet(length);
               return files.read(file, offset, length);
             },
             files,
