@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.order;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -73,9 +74,13 @@ public record PublishRound(
         needed.addAll(own.info.inputRuns());
       }
     }
-    // The next round's job may have started already.
-    OwnJobs.of(state, dataset, rules, Compactions.JOB).stream()
-        .filter(later -> later.info.inputRuns().contains(job))
+    // The next rounds' jobs may have started already. One that builds on an earlier job is a stray.
+    List<Run> jobs = OwnJobs.of(state, dataset, rules, Compactions.JOB);
+    List<String> earlier =
+        jobs.stream().map(own -> own.info.id()).takeWhile(id -> !id.equals(job)).toList();
+    jobs.stream()
+        .skip(earlier.size())
+        .filter(later -> Collections.disjoint(later.info.inputRuns(), earlier))
         .forEach(later -> needed.add(later.info.id()));
     List<String> adopted = state.runs().get(job).info.inputRuns();
     OwnJobs.of(state, dataset, rules, OwnJobs.LAYERS).forEach(fold -> needed.add(fold.info.id()));

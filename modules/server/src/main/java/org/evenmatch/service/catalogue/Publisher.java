@@ -136,14 +136,16 @@ public final class Publisher {
   /** A committed run of {@link EditionFolds}, with its request key. */
   public record Fold(String run, String key) {}
 
-  /** Publishes a round. It takes no request key, and overtakes no user's change. */
+  /**
+   * Publishes a round that has its entities. It takes no request key, and overtakes no user's
+   * change.
+   */
   public void publish(Round round) {
     Set<String> runKeys = new LinkedHashSet<>();
     String fold = round.fold == null ? null : round.fold.run;
     if (round.fold != null) {
       runKeys.add(round.fold.key);
     }
-    var _ = entities.prepareRound(round.job, fold);
     log.applyRound(
         round.dataset,
         catalogue -> {

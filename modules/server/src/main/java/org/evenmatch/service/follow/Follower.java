@@ -8,12 +8,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.evenmatch.base.Failure;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.StandingOrder;
@@ -53,7 +52,7 @@ public final class Follower {
 
   private void lead(Leadership term, Services services) {
     Map<Live, Thread> lanes = new HashMap<>();
-    Map<String, Lock> turns = new HashMap<>();
+    Map<String, ReadWriteLock> turns = new HashMap<>();
     StateWatch watch = new StateWatch(term);
     current = watch;
     try {
@@ -66,17 +65,14 @@ public final class Follower {
         }
         turns.keySet().removeIf(name -> live.stream().noneMatch(it -> it.dataset.equals(name)));
         for (Live each : live) {
-          Lock turn = turns.computeIfAbsent(each.dataset, _ -> new ReentrantLock(true));
-          lanes.computeIfAbsent(
-              each,
-              _ ->
-                  Thread.ofVirtual()
-                      .name("follow-" + each.dataset)
-                      .start(
-                          () ->
-                              new LeadersMetadata(term)
-                                  .during(
-                                      new Lane(services, watch, each.dataset, each.rules, turn))));
+          ReadWriteLock turn =
+              turns.computeIfAbsent(each.dataset, _ -> new ReentrantReadWriteLock(true));
+          if (!lanes.containsKey(each)) {
+            Lane lane = new Lane(services, watch, each.dataset, each.rules, turn);
+            Thread thread = watch.newThread("follow-" + each.dataset, lane);
+            lanes.put(each, thread);
+            thread.start();
+          }
         }
         watch.step();
       }

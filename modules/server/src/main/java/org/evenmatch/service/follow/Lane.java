@@ -5,13 +5,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChurnGuard;
 import org.evenmatch.job.JobFile;
-import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Kinship;
@@ -46,7 +45,7 @@ final class Lane implements Runnable {
   private static final int MOST_CATCH_UPS = 5;
 
   /** The loads that have waited for a new leader come within about this time. */
-  private static final Duration BACKLOG = Duration.ofMillis(700);
+  static final Duration BACKLOG = Duration.ofMillis(700);
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
@@ -72,20 +71,23 @@ final class Lane implements Runnable {
   private final StateWatch watch;
   private final String dataset;
   private final StandingOrder.Rules rules;
-  private final Lock turn;
+
+  /** The rules in force share it among their steps. Next rules take it alone. */
+  private final ReadWriteLock turn;
+
   private final ChurnGuard guard;
   private final ChainUpkeep upkeep;
   private long seen;
   private boolean careful;
   private boolean begun;
-  private HeadStart.Delay delay = new HeadStart.Delay(Duration.ZERO);
+  private @Nullable Pipeline pipeline;
 
   Lane(
       Follower.Services services,
       StateWatch watch,
       String dataset,
       StandingOrder.Rules rules,
-      Lock turn) {
+      ReadWriteLock turn) {
     this.services = services;
     this.watch = watch;
     this.dataset = dataset;
@@ -105,6 +107,7 @@ final class Lane implements Runnable {
         careful = false;
         pause = FIRST_PAUSE;
       } catch (RuntimeException cause) {
+        closePipeline();
         Failure failure =
             cause instanceof Failure known
                 ? known
@@ -119,6 +122,7 @@ final class Lane implements Runnable {
         pause = Collections.min(List.of(pause.multipliedBy(3), LONGEST_PAUSE));
       }
     }
+    closePipeline();
   }
 
   private static boolean passes(Failure failure) {
@@ -143,44 +147,96 @@ final class Lane implements Runnable {
 
   private void round() {
     View view = view();
+    seen = view.publication;
     if (!begun && view.inForce) {
       takeOver();
     }
     begun = true;
-    Takeovers.Compared compared = null;
-    if (view.inForce) {
-      watch.await(this::isBehind);
-    } else if (view.hasRival) {
-      compared = getReady();
+    upkeep.after(view.inForce ? nextRound() : firstRound(view.hasRival ? getReady() : null));
+  }
+
+  private RunInfo nextRound() {
+    if (pipeline == null) {
+      pipeline =
+          new Pipeline(new Ahead(), careful, step -> watch.newThread("follow-" + dataset, step));
     }
+    Pipeline.Prepared round = pipeline.next();
+    return holding(turn.readLock(), () -> publish(round, null));
+  }
+
+  /** The round with which these rules come into force. */
+  private RunInfo firstRound(Takeovers.@Nullable Compared compared) {
+    return holding(
+        turn.writeLock(),
+        () -> {
+          // A new base makes a publication of its own only if it changes an answer.
+          if (rules.renews()) {
+            watch.await(
+                state ->
+                    isBehind(state, dataset, null)
+                        || state
+                            .orders()
+                            .find(dataset)
+                            .filter(StandingOrder::awaitsMending)
+                            .isPresent());
+          }
+          View view = view();
+          seen = view.publication;
+          RunInfo job = finish(view.unpublished != null ? view.unpublished : start(view));
+          var _ = services.entities().prepareRound(job.id(), null);
+          return publish(new Pipeline.Prepared(job, null), compared);
+        });
+  }
+
+  private static <T> T holding(Lock lock, Supplier<T> step) {
     try {
-      turn.lockInterruptibly();
+      lock.lockInterruptibly();
     } catch (InterruptedException e) {
       throw Failure.interrupted(e);
     }
-    RunInfo job;
     try {
-      // A new base makes a publication of its own only if it changes an answer.
-      if (rules.renews() && !view.inForce) {
-        watch.await(
-            state ->
-                isBehind(state)
-                    || state
-                        .orders()
-                        .find(dataset)
-                        .filter(StandingOrder::awaitsMending)
-                        .isPresent());
-      }
-      view = view();
-      seen = view.publication;
-      job = finish(view.unpublished != null ? view.unpublished : start(view));
-
-      publish(job, view, compared);
-
+      return step.get();
     } finally {
-      turn.unlock();
+      lock.unlock();
     }
-    upkeep.after(job);
+  }
+
+  private void closePipeline() {
+    if (pipeline != null) {
+      pipeline.close();
+      pipeline = null;
+    }
+  }
+
+  /** The steps of the rules in force that run ahead of their publications. */
+  private final class Ahead implements Pipeline.Steps {
+    @Override
+    public void awaitChange(@Nullable RunInfo last) {
+      watch.await(state -> isBehind(state, dataset, last == null ? null : last.id()));
+    }
+
+    @Override
+    public RunInfo runJob(@Nullable RunInfo last) {
+      return finish(
+          holding(
+              turn.readLock(),
+              () -> {
+                View view =
+                    watch.read(
+                        state -> view(state, dataset, rules, last == null ? null : last.id()));
+                return view.unpublished != null ? view.unpublished : start(view);
+              }));
+    }
+
+    @Override
+    public Publisher.@Nullable Fold fold() {
+      return upkeep.foldedLayers();
+    }
+
+    @Override
+    public void findEntities(RunInfo job, Publisher.@Nullable Fold fold) {
+      var _ = services.entities().prepareRound(job.id(), fold == null ? null : fold.run());
+    }
   }
 
   /**
@@ -190,7 +246,6 @@ final class Lane implements Runnable {
   private void takeOver() {
     List<String> lost = watch.read(state -> lostJobs(state, dataset, rules));
     lost.forEach(services.runs()::discard);
-    delay = new HeadStart.Delay(BACKLOG);
     if (!lost.isEmpty() && view().unpublished == null) {
       Threads.sleep(BACKLOG);
     }
@@ -204,32 +259,23 @@ final class Lane implements Runnable {
         .toList();
   }
 
-  /** The next job starts meanwhile, so that it is likely to end when this publication does. */
-  private void publish(RunInfo job, View view, Takeovers.@Nullable Compared compared) {
-    long start = System.nanoTime();
+  private RunInfo publish(Pipeline.Prepared round, Takeovers.@Nullable Compared compared) {
+    View view = view();
+    seen = view.publication;
     Long first = view.guardedFrom;
-    Consumer<Catalogue> check = next -> guard.check(next, first, services.files());
-    Publisher.Round round =
-        new Publisher.Round(
-            dataset,
-            rules.id(),
-            job.id(),
-            view.inForce ? null : rules.oldIds(),
-            careful,
-            compared,
-            upkeep.foldedLayers(),
-            check);
-    boolean overlaps = view.inForce && !careful;
-    Metadata log = LeadersMetadata.current(metadata());
-    try (var _ =
-        new HeadStart(
-            watch,
-            delay.next(),
-            state -> overlaps && needsSuccessor(state, dataset, rules, job.id()),
-            () -> start(view(), log))) {
-      services.publisher().publish(round);
-    }
-    delay = delay.after(Duration.ofMillis(job.endedAt() - job.submittedAt()), Threads.since(start));
+    services
+        .publisher()
+        .publish(
+            new Publisher.Round(
+                dataset,
+                rules.id(),
+                round.job().id(),
+                view.inForce ? null : rules.oldIds(),
+                careful,
+                compared,
+                round.fold(),
+                next -> guard.check(next, first, services.files())));
+    return round.job();
   }
 
   /**
@@ -269,15 +315,11 @@ final class Lane implements Runnable {
   }
 
   private String start(View view) {
-    return start(view, metadata());
-  }
-
-  private String start(View view, Metadata log) {
     Kinship kinship =
         Jobs.kinship(JobFile.parse(rules.jobFile()), rules.renews() && view.parent == null);
     long now = System.currentTimeMillis();
-    return log.submit(
-            new StartRound(dataset, rules.id(), view.nextNumber, kinship, view.parent, now))
+    return metadata()
+        .submit(new StartRound(dataset, rules.id(), view.nextNumber, kinship, view.parent, now))
         .id();
   }
 
@@ -292,20 +334,15 @@ final class Lane implements Runnable {
     return ended;
   }
 
-  private boolean isBehind(ClusterState state) {
+  /** Whether a change is neither published nor in a given job. */
+  static boolean isBehind(ClusterState state, String dataset, @Nullable String job) {
     return state
-        .orders()
-        .find(dataset)
-        .filter(order -> order.position() < state.orders().lastChange(state.datasets(), dataset))
-        .isPresent();
-  }
-
-  /** Whether a job lacks a change, and no later one has started. */
-  static boolean needsSuccessor(
-      ClusterState state, String dataset, StandingOrder.Rules rules, String job) {
-    return OwnJobs.of(state, dataset, rules.id(), Jobs.MATCH).stream()
-            .allMatch(other -> number(other.info().id()) <= number(job))
-        && !isCurrent(state, dataset, job);
+            .orders()
+            .find(dataset)
+            .filter(
+                order -> order.position() < state.orders().lastChange(state.datasets(), dataset))
+            .isPresent()
+        && (job == null || !isCurrent(state, dataset, job));
   }
 
   private boolean isCurrent(String job) {
@@ -318,10 +355,12 @@ final class Lane implements Runnable {
   }
 
   private View view() {
-    return watch.read(state -> view(state, dataset, rules));
+    return watch.read(state -> view(state, dataset, rules, null));
   }
 
-  static View view(ClusterState state, String dataset, StandingOrder.Rules rules) {
+  /** Jobs up to {@code taken} count as published. */
+  static View view(
+      ClusterState state, String dataset, StandingOrder.Rules rules, @Nullable String taken) {
     StandingOrder order = state.orders().require(dataset, rules.id());
     StandingOrder.Progress progress = order.progress;
     boolean inForce = rules.equals(order.rules);
@@ -333,6 +372,7 @@ final class Lane implements Runnable {
     List<RunInfo> fresh =
         jobs.stream()
             .filter(job -> progress == null || number(job.id()) > number(progress.job()))
+            .filter(job -> taken == null || number(job.id()) > number(taken))
             .toList();
     return new View(
         inForce,

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.ClusterState;
 
@@ -32,6 +33,11 @@ final class StateWatch {
 
   <R> R read(Function<ClusterState, R> reader) {
     return term.read(reader);
+  }
+
+  /** An unstarted thread that reads this leader's own state, and acts only in its term. */
+  Thread newThread(String name, Runnable duty) {
+    return Thread.ofVirtual().name(name).unstarted(() -> new LeadersMetadata(term).during(duty));
   }
 
   CompletableFuture<Boolean> when(Predicate<ClusterState> condition) {

@@ -15,6 +15,7 @@ import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StandingOrder;
 import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.order.OwnJobs;
 import org.evenmatch.metadata.order.PlaceOrStop;
 import org.evenmatch.metadata.order.PublishRound;
 import org.evenmatch.metadata.order.StartRound;
@@ -53,10 +54,28 @@ final class LaneTest {
     assertThat(Lane.lostJobs(state, "d", rules)).isEmpty();
     assertThat(view(rules).unpublished()).isEqualTo(committed);
     load();
-    assertThat(Lane.needsSuccessor(state, "d", rules, committed)).isFalse();
+    assertThat(Lane.view(state, "d", rules, committed).unpublished()).isEqualTo(later);
 
     publish(committed, 2);
     assertThat(view(rules).unpublished()).isEqualTo(later);
+  }
+
+  @Test
+  void aPublicationKeepsTheJobsOfBothLaterRoundsAndDropsAnyThatItSkips() {
+    String first = commit(start(rules, published));
+    load();
+    String second = commit(start(rules, first));
+    load();
+    String third = commit(start(rules, second));
+
+    publish(first, 2);
+    assertThat(ownJobs()).containsExactly(first, second, third);
+    publish(third, 3);
+    assertThat(ownJobs()).containsExactly(third);
+  }
+
+  private List<String> ownJobs() {
+    return OwnJobs.of(state, "d", rules.id()).stream().map(job -> job.info().id()).toList();
   }
 
   @Test
@@ -79,12 +98,13 @@ final class LaneTest {
     assertThat(Lane.lostJobs(state, "d", rules)).containsExactly(state.runs().get(lost).requestKey);
     discard(lost);
     assertThat(view(rules).unpublished()).isEqualTo(committed);
-    assertThat(Lane.needsSuccessor(state, "d", rules, committed)).isTrue();
+    assertThat(Lane.isBehind(state, "d", committed)).isTrue();
+    assertThat(Lane.view(state, "d", rules, committed).unpublished()).isNull();
 
     String successor = start(rules, view(rules).parent());
     assertThat(successor).isNotEqualTo(lost);
     assertThat(state.runs().get(successor).info().inputRuns()).containsExactly(committed);
-    assertThat(Lane.needsSuccessor(state, "d", rules, successor)).isFalse();
+    assertThat(Lane.isBehind(state, "d", successor)).isFalse();
   }
 
   @Test
@@ -100,7 +120,7 @@ final class LaneTest {
   }
 
   private Lane.View view(StandingOrder.Rules of) {
-    return Lane.view(state, "d", of);
+    return Lane.view(state, "d", of, null);
   }
 
   private void load() {

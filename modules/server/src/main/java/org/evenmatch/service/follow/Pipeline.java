@@ -1,0 +1,195 @@
+package org.evenmatch.service.follow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.service.catalogue.Publisher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the jobs and the entities of the next rounds while its caller publishes. Each of the three
+ * steps takes the rounds in their order. It holds nothing that the log lacks, so a failure merely
+ * ends it. See journal/three-steps-at-once.md.
+ */
+final class Pipeline implements AutoCloseable {
+  /** One for each step. */
+  private static final int MOST_ROUNDS = 3;
+
+  /** What a round does before its publication. */
+  interface Steps {
+    /** Waits for a change that neither the last job nor the latest publication has. */
+    void awaitChange(@Nullable RunInfo last);
+
+    /** Starts or finds the job after the last one, and waits for its commit. */
+    RunInfo runJob(@Nullable RunInfo last);
+
+    /** The committed fold of entities and editions, if there is one. */
+    Publisher.@Nullable Fold fold();
+
+    void findEntities(RunInfo job, Publisher.@Nullable Fold fold);
+  }
+
+  /**
+   * A job with its entities.
+   *
+   * @param fold one that they have adopted, and that its publication is to adopt and drop
+   */
+  record Prepared(RunInfo job, Publisher.@Nullable Fold fold) {}
+
+  private final Steps steps;
+  private final Pace pace = new Pace(Lane.BACKLOG.toNanos());
+  private final List<Thread> threads;
+
+  private final Deque<RunInfo> toGroup = new ArrayDeque<>();
+
+  /** Those that wait for the caller. */
+  private final Deque<Prepared> prepared = new ArrayDeque<>();
+
+  private boolean publishing;
+  private int most;
+  private boolean entitiesFailed;
+  private @Nullable RuntimeException failure;
+
+  /**
+   * Starts its threads.
+   *
+   * @param careful whether the first round runs alone
+   */
+  Pipeline(Steps steps, boolean careful, ThreadFactory factory) {
+    this.steps = steps;
+    most = careful ? 1 : MOST_ROUNDS;
+    threads = List.of(factory.newThread(this::runJobs), factory.newThread(this::findEntities));
+    threads.forEach(Thread::start);
+  }
+
+  /**
+   * Takes the last answer as published, and waits for the next. That is the latest prepared round,
+   * which has the changes of all before it. A failed step throws once the rounds before it are out.
+   */
+  synchronized Prepared next() {
+    if (publishing) {
+      pace.publication.end(System.nanoTime());
+      publishing = false;
+      most = MOST_ROUNDS;
+      notifyAll();
+    }
+    while (prepared.isEmpty()) {
+      if (failure != null && (entitiesFailed || toGroup.isEmpty())) {
+        throw failure;
+      }
+      await(Long.MAX_VALUE);
+    }
+    Prepared latest = prepared.getLast();
+    Publisher.Fold fold = null;
+    for (Prepared each : prepared) {
+      fold = each.fold != null ? each.fold : fold;
+    }
+    publishing = true;
+    prepared.clear();
+    pace.publication.begin(System.nanoTime());
+    notifyAll();
+    return new Prepared(latest.job, fold);
+  }
+
+  /** Runs that have started go on, and the next pipeline finds them. */
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void runJobs() {
+    try {
+      for (RunInfo last = null; ; ) {
+        awaitRoom();
+        steps.awaitChange(last);
+        synchronized (this) {
+          pace.job.begin(System.nanoTime());
+        }
+        last = steps.runJob(last);
+        committed(last);
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e, false);
+    }
+  }
+
+  private synchronized void awaitRoom() {
+    while (true) {
+      int withCaller = publishing ? 1 : 0;
+      int toPublish = withCaller + Math.min(1, prepared.size());
+      long delay =
+          toGroup.size() + prepared.size() + withCaller < most
+              ? pace.delay(toGroup.size(), toPublish, System.nanoTime())
+              : Long.MAX_VALUE;
+      if (delay <= 0) {
+        return;
+      }
+      await(delay);
+    }
+  }
+
+  private synchronized void committed(RunInfo job) {
+    long now = System.nanoTime();
+    pace.job.end(now);
+    if (toGroup.isEmpty()) {
+      pace.entities.begin(now);
+    }
+    toGroup.add(job);
+    notifyAll();
+  }
+
+  private void findEntities() {
+    try {
+      // A publication drops its fold, so no later round may name it.
+      for (Publisher.Fold adopted = null; ; ) {
+        RunInfo job = nextToGroup();
+        Publisher.Fold fold = steps.fold();
+        Publisher.Fold fresh = fold == null || fold.equals(adopted) ? null : fold;
+        steps.findEntities(job, fresh);
+        adopted = fold;
+        grouped(new Prepared(job, fresh));
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e, true);
+    }
+  }
+
+  private synchronized RunInfo nextToGroup() {
+    while (toGroup.isEmpty()) {
+      await(Long.MAX_VALUE);
+    }
+    return toGroup.getFirst();
+  }
+
+  private synchronized void grouped(Prepared round) {
+    long now = System.nanoTime();
+    pace.entities.end(now);
+    pace.entities.begin(now);
+    if (!publishing) {
+      pace.publication.begin(now);
+    }
+    toGroup.removeFirst();
+    prepared.add(round);
+    notifyAll();
+  }
+
+  private synchronized void fail(Throwable cause, boolean ofEntities) {
+    if (failure == null || ofEntities) {
+      failure = cause instanceof RuntimeException known ? known : new IllegalStateException(cause);
+    }
+    entitiesFailed |= ofEntities;
+    notifyAll();
+  }
+
+  private void await(long nanos) {
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+}
