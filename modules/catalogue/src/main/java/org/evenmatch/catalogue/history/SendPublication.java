@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeTimes;
 import org.evenmatch.catalogue.EntityEntries;
@@ -18,12 +17,9 @@ import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.catalogue.RecordEntry;
-import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.entity.stored.KeyProbes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.record.FieldNames;
-import org.evenmatch.record.RecordChunk;
 import org.evenmatch.table.ByteSlice;
 import org.evenmatch.table.HashSpan;
 import org.evenmatch.table.KeyedRow;
@@ -112,20 +108,7 @@ record SendPublication(
         .forEach(id -> send(out, IMAGES + 2, id.with(ByteSlice.ofNumber(timeOf.applyAsLong(id)))));
     for (LocateImages.Stored stored : later.records) {
       context.progress(0);
-      RecordChunk chunk =
-          stored
-              .rows()
-              .read(
-                  files, name -> name.equals(FieldNames.ORIGINAL) || !FieldNames.isReserved(name));
-      for (int row = 0; row < chunk.rows(); row++) {
-        RecordImage image =
-            RecordImage.of(
-                Chunks.select(chunk, new int[] {row}), stored.source(), stored.marcReader());
-        send(
-            out,
-            IMAGES + 3,
-            new KeyedRow(ByteSlice.of(chunk.ids(), row), ByteSlice.of(Wire.encode(image))));
-      }
+      new ReadImages(stored).forEach(files, image -> send(out, IMAGES + 3, image));
     }
   }
 
