@@ -1,12 +1,14 @@
 package org.evenmatch.base;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -32,10 +34,73 @@ public final class CheckedTable {
   private final MemorySegment sums;
   private final Path folder;
 
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads of a prefetch.
+  private long fetched;
+
   CheckedTable(MemorySegment words, MemorySegment sums, Path folder) {
     this.words = words;
     this.sums = sums;
     this.folder = folder;
+  }
+
+  /**
+   * Reads for one thread. It keeps the last line that it has checked, and sees no write to that.
+   */
+  public final class Reader {
+    private final long[] copy = new long[LINE_WORDS];
+    private long line = -1;
+
+    public long getLong(long index) {
+      load(index / LINE_WORDS);
+      return copy[(int) (index % LINE_WORDS)];
+    }
+
+    public int getInt(long index) {
+      return (int) (getLong(index / 2) >>> (index % 2 * Integer.SIZE));
+    }
+
+    public byte[] read(long offset, int length) {
+      byte[] bytes = new byte[length];
+      for (int done = 0; done < length; ) {
+        load((offset + done) / LINE_BYTES);
+        int at = (int) ((offset + done) % LINE_BYTES);
+        for (; at < LINE_BYTES && done < length; at++) {
+          bytes[done++] = (byte) (copy[at / Long.BYTES] >>> (at % Long.BYTES * Byte.SIZE));
+        }
+      }
+      return bytes;
+    }
+
+    /** Lets it go on after a write. */
+    public void forget() {
+      line = -1;
+    }
+
+    private void load(long wanted) {
+      if (wanted != line) {
+        line = -1;
+        MemorySegment.copy(words, JAVA_LONG, wanted * LINE_BYTES, copy, 0, LINE_WORDS);
+        require(wanted, sum(copy, 0));
+        line = wanted;
+      }
+    }
+  }
+
+  public Reader reader() {
+    return new Reader();
+  }
+
+  /** Brings the lines of some bytes into the processor's cache, which waits for all at once. */
+  public void prefetch(long[] offsets, int count) {
+    long any = 0;
+    for (int i = 0; i < count; i++) {
+      long line = offsets[i] / LINE_BYTES;
+      any ^=
+          words.get(JAVA_LONG, line * LINE_BYTES)
+              ^ words.get(JAVA_LONG, (line + 1) * LINE_BYTES - Long.BYTES)
+              ^ sums.getAtIndex(JAVA_INT, line);
+    }
+    fetched = any;
   }
 
   public long getLong(long index) {
@@ -79,44 +144,55 @@ public final class CheckedTable {
   public BitSet bits(long first, int count) {
     int skipped = (int) (first % Long.SIZE);
     long[] all = new long[count == 0 ? 0 : Math.ceilDiv(skipped + count, Long.SIZE)];
-    for (int i = 0; i < all.length; i++) {
-      all[i] = getLong(first / Long.SIZE + i);
-    }
+    Reader reader = reader();
+    Arrays.setAll(all, i -> reader.getLong(first / Long.SIZE + i));
     return BitSet.valueOf(all).get(skipped, skipped + count);
   }
 
   public byte[] read(long offset, int length) {
-    byte[] bytes = new byte[length];
-    long[] copy = new long[LINE_WORDS];
-    for (int done = 0; done < length; ) {
-      long line = (offset + done) / LINE_BYTES;
-      MemorySegment.copy(words, JAVA_LONG, line * LINE_BYTES, copy, 0, LINE_WORDS);
-      int sum = 0;
-      for (int i = 0; i < LINE_WORDS; i++) {
-        sum ^= term(copy[i], i);
+    return reader().read(offset, length);
+  }
+
+  /** A line that they fill gets a new sum, as nothing is left of what it had. */
+  public void setLongs(long first, long[] values) {
+    for (int done = 0; done < values.length; ) {
+      long index = first + done;
+      if (index % LINE_WORDS == 0 && values.length - done >= LINE_WORDS) {
+        MemorySegment.copy(values, done, words, JAVA_LONG, index * Long.BYTES, LINE_WORDS);
+        sums.setAtIndex(JAVA_INT, index / LINE_WORDS, sum(values, done));
+        done += LINE_WORDS;
+      } else {
+        setLong(index, values[done++]);
       }
-      require(line, sum);
-      int skipped = (int) ((offset + done) % LINE_BYTES);
-      int count = Math.min(length - done, LINE_BYTES - skipped);
-      MemorySegment.copy(MemorySegment.ofArray(copy), JAVA_BYTE, skipped, bytes, done, count);
-      done += count;
     }
-    return bytes;
+  }
+
+  /** Sets its first ints. */
+  public void setInts(int[] values, int count) {
+    ByteBuffer bytes = ByteBuffer.allocate(count * Integer.BYTES).order(LITTLE_ENDIAN);
+    bytes.asIntBuffer().put(values, 0, count);
+    write(0, bytes.array(), 0, bytes.capacity());
   }
 
   public void write(long offset, byte[] bytes, int from, int length) {
-    long[] word = new long[1];
-    MemorySegment asBytes = MemorySegment.ofArray(word);
-    for (int done = 0; done < length; ) {
-      long index = (offset + done) / Long.BYTES;
-      int skipped = (int) ((offset + done) % Long.BYTES);
-      int count = Math.min(length - done, Long.BYTES - skipped);
-      long old = words.getAtIndex(JAVA_LONG, index);
-      word[0] = old;
-      MemorySegment.copy(bytes, from + done, asBytes, JAVA_BYTE, skipped, count);
-      replace(index, old, word[0]);
-      done += count;
+    int head = Math.min(length, (int) (-offset & (Long.BYTES - 1)));
+    long[] whole = new long[(length - head) / Long.BYTES];
+    ByteBuffer.wrap(bytes, from + head, length - head)
+        .order(LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(whole);
+    setLongs((offset + head) / Long.BYTES, whole);
+    for (int at = 0; at < head; at++) {
+      setByte(offset + at, bytes[from + at]);
     }
+    for (int at = head + whole.length * Long.BYTES; at < length; at++) {
+      setByte(offset + at, bytes[from + at]);
+    }
+  }
+
+  private void setByte(long offset, byte value) {
+    long shift = offset % Long.BYTES * Byte.SIZE;
+    change(offset / Long.BYTES, 0xFFL << shift, Byte.toUnsignedLong(value) << shift);
   }
 
   private void change(long index, long mask, long bits) {
@@ -135,6 +211,14 @@ public final class CheckedTable {
     if (sum != sums.getAtIndex(JAVA_INT, line)) {
       throw TemporaryFile.Fault.ofMismatch(folder);
     }
+  }
+
+  private static int sum(long[] line, int first) {
+    int sum = 0;
+    for (int i = 0; i < LINE_WORDS; i++) {
+      sum ^= term(line[first + i], i);
+    }
+    return sum;
   }
 
   private static int difference(long index, long old, long value) {

@@ -131,6 +131,25 @@ final class TemporaryFileTest {
     }
   }
 
+  @Test
+  void aReaderChecksEachLineThatWasWrittenWhole() {
+    try (TemporaryTables tables = new TemporaryTables(folder, 0)) {
+      long[] values = random.longs(60).toArray();
+      CheckedTable table = tables.allocate(64 * Long.BYTES);
+      table.setLongs(3, values);
+      OpenFiles.flip(folder, CheckedTable.LINE_BYTES + 5);
+      table.prefetch(new long[] {0, CheckedTable.LINE_BYTES}, 2);
+
+      CheckedTable.Reader reader = table.reader();
+      assertThat(reader.getLong(15)).isEqualTo(values[12]);
+      assertNotNow(() -> reader.getLong(16));
+      assertNotNow(() -> reader.getLong(31));
+      assertThat(reader.getLong(15)).isEqualTo(values[12]);
+      assertThat(reader.getLong(32)).isEqualTo(values[29]);
+      assertThat(reader.getLong(62)).isEqualTo(values[59]);
+    }
+  }
+
   /** The system drops a page that it could not write, and later reads the old one. */
   @Test
   void aTableFindsALostWrite() {

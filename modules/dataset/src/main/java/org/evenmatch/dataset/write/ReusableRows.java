@@ -124,8 +124,10 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
 
   @Override
   public @Nullable String idOf(byte[] digest) {
-    int row = table.find(ByteReader.longAt(digest, 0), ByteReader.longAt(digest, Long.BYTES), 0);
-    return row == DigestTable.ABSENT ? null : new String(idAt(row), StandardCharsets.UTF_8);
+    int row =
+        table.finder().find(ByteReader.longAt(digest, 0), ByteReader.longAt(digest, Long.BYTES));
+    byte[] id = row == DigestTable.ABSENT ? null : new Ids().at(row);
+    return id == null ? null : new String(id, StandardCharsets.UTF_8);
   }
 
   /** Rows that were stored without digests never get any, so making them would be in vain. */
@@ -134,24 +136,40 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     if (RARE * digested.get() < rows()) {
       return null;
     }
-    int[] guess = {0};
+    DigestTable.Finder finder = table.finder();
+    Ids stored = new Ids();
     return high -> {
-      int row = table.find(high, guess[0]);
+      int row = finder.find(high);
       // Half a digest may equal that of a row's content.
-      if (row == DigestTable.ABSENT || ids[Batch.segmentOf(starts, row)] == null) {
-        return null;
-      }
-      guess[0] = row + 1;
-      return new Row(idAt(row), table.lowOf(row));
+      byte[] id = row == DigestTable.ABSENT ? null : stored.at(row);
+      return id == null ? null : new Row(id, finder.lowOf(row));
     };
   }
 
-  private byte[] idAt(int row) {
-    int segment = Batch.segmentOf(starts, row);
-    long text = Integer.BYTES * (offers.get(segment).segment().rows() + 1L);
-    int start = ids[segment].getInt(row - starts[segment]);
-    int end = ids[segment].getInt(row - starts[segment] + 1L);
-    return ids[segment].read(text + start, end - start);
+  /** Reads the ids of rows for one thread. */
+  private final class Ids {
+    private int segment = -1;
+    private CheckedTable.@Nullable Reader offsets;
+    private CheckedTable.@Nullable Reader texts;
+
+    /** Null if its segment has no readers' digests. */
+    byte @Nullable [] at(int row) {
+      if (segment < 0 || row < starts[segment] || row - starts[segment] >= rowsOf(segment)) {
+        segment = Batch.segmentOf(starts, row);
+        offsets = ids[segment] == null ? null : ids[segment].reader();
+        texts = ids[segment] == null ? null : ids[segment].reader();
+      }
+      if (offsets == null || texts == null) {
+        return null;
+      }
+      int start = offsets.getInt(row - starts[segment]);
+      int end = offsets.getInt(row - starts[segment] + 1L);
+      return texts.read(Integer.BYTES * (rowsOf(segment) + 1L) + start, end - start);
+    }
+
+    private int rowsOf(int offer) {
+      return offers.get(offer).segment().rows();
+    }
   }
 
   /** Whether the latest chunk had enough stored rows to be worth reading where they are known. */
@@ -170,18 +188,18 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     long[] halves = new long[2];
     int[] rows = new int[chunk.rows()];
     int found = 0;
-    for (int i = 0, guess = 0; i < rows.length; i++) {
+    DigestTable.Finder finder = table.finder();
+    for (int i = 0; i < rows.length; i++) {
       rows[i] = DigestTable.ABSENT;
       if (digests.ofReader(i, halves, 0)) {
-        rows[i] = table.find(halves[0], halves[1], guess);
+        rows[i] = finder.find(halves[0], halves[1]);
       }
       if (rows[i] == DigestTable.ABSENT && byContent && !chunk.deletions().get(i)) {
         digests.ofContent(i, halves, 0);
-        rows[i] = table.find(halves[0], halves[1], guess);
+        rows[i] = finder.find(halves[0], halves[1]);
       }
 
       if (rows[i] != DigestTable.ABSENT) {
-        guess = rows[i] + 1;
         found++;
       }
     }
@@ -275,10 +293,7 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       Column column = chunk.ids();
       long text = Integer.BYTES * (column.rows() + 1L);
       ids[offer] = spool.allocate(text + column.byteSize());
-      int[] valueStarts = column.valueStarts();
-      for (int row = 0; row <= column.rows(); row++) {
-        ids[offer].setInt(row, valueStarts[row]);
-      }
+      ids[offer].setInts(column.valueStarts(), column.rows() + 1);
       ids[offer].write(text, column.bytes(), 0, column.byteSize());
     }
     table.add(starts[offer], halves);
