@@ -24,7 +24,7 @@ final class OrderTracker {
   private static final Duration FIRST_REST = Duration.ofSeconds(1);
   private static final int MAX_DOUBLINGS = 5;
 
-  /** Failures are forgotten so long after the last rest has ended. */
+  /** Failures are forgotten so long after the last rest has ended, but not during an order. */
   private static final Duration MEMORY = Duration.ofMinutes(1);
 
   private record Running(List<FileRef> files, Future<List<String>> done) {}
@@ -60,8 +60,6 @@ final class OrderTracker {
 
   /** Notes the orders that have ended, gives up those of nodes that are down, and sums up. */
   ReplicationPlanner.Pending update(long now) {
-    setbacks.values().removeIf(setback -> now - setback.until() > MEMORY.toNanos());
-    refusers.keySet().retainAll(setbacks.keySet());
     Set<String> underWay = new HashSet<>();
     for (String node : List.copyOf(running.keySet())) {
       Running order = Objects.requireNonNull(running.get(node));
@@ -73,6 +71,10 @@ final class OrderTracker {
         underWay.addAll(StoreOperations.names(order.files()));
       }
     }
+    setbacks
+        .entrySet()
+        .removeIf(it -> !underWay.contains(it.getKey()) && now - it.getValue().until() > MEMORY.toNanos());
+    refusers.keySet().retainAll(setbacks.keySet());
     Set<String> resting = new HashSet<>();
     setbacks.forEach(
         (nodeOrFile, setback) -> {

@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
@@ -93,24 +94,52 @@ class ReplicationPlannerTest {
     }
   }
 
-  /** Fails every order, and expects each of three rounds to reach all the nodes. */
+  @Test
+  void aFileIsOfferedToEachNodeAlthoughEveryOrderHangsUntilItsLimit(@TempDir Path root) {
+    try (StoreFixture fixture = new StoreFixture(root, 3, false)) {
+      fixture.adopt(fixture.save("n0", bytes(9)));
+      List<String> others = List.of("n3", "n4", "n5", "n6");
+      others.forEach(fixture::start);
+      fixture.auditAll();
+      fixture.kill("n1");
+      fixture.kill("n2");
+      assertOfferedInTurn(
+          fixture,
+          others,
+          ReplicationMonitor.ORDER_LIMIT.plusSeconds(2),
+          (it, pending) -> it.plan(Set.of(), pending, Pending.NONE));
+    }
+  }
+
   private static void assertOfferedInTurn(
       StoreFixture fixture,
       List<String> nodes,
       BiFunction<ReplicationPlanner, Pending, List<Order>> plan) {
+    assertOfferedInTurn(fixture, nodes, Duration.ZERO, plan);
+  }
+
+  /** Fails every order after a time, and expects each of three rounds to reach all the nodes. */
+  private static void assertOfferedInTurn(
+      StoreFixture fixture,
+      List<String> nodes,
+      Duration hangs,
+      BiFunction<ReplicationPlanner, Pending, List<Order>> plan) {
     OrderTracker tracker = new OrderTracker(new StoreNodes(fixture.view("n0")), 0);
     List<Peer> peers = fixture.peers();
     List<String> tried = new ArrayList<>();
-    for (int second = 0; second < 1000; second++) {
+    TreeMap<Long, CompletableFuture<List<String>>> failures = new TreeMap<>();
+    for (long second = 0; second < 2000; second++) {
+      failures
+          .headMap(second, true)
+          .values()
+          .forEach(order -> order.completeExceptionally(Failure.notNow("it takes no file")));
       Pending pending = tracker.update(Duration.ofSeconds(second).toNanos());
       for (Order order :
           fixture.cluster.read(
               state -> plan.apply(planner(state.files().locations(), peers), pending))) {
         tried.add(order.node());
-        tracker.start(
-            order.node(),
-            order.files(),
-            () -> CompletableFuture.failedFuture(Failure.notNow("the disk is full")));
+        var answer = failures.computeIfAbsent(second + hangs.toSeconds(), _ -> new CompletableFuture<>());
+        tracker.start(order.node(), order.files(), () -> answer);
       }
     }
     for (int round = 0; round < 3; round++) {
