@@ -41,7 +41,7 @@ final class AwaitedFiles {
   List<FileRef> await(Supplier<List<FileRef>> endangered, Predicate<FileRef> looksWhole) {
     List<FileRef> files = endangered.get();
     long progressAt = System.nanoTime();
-    while (files.stream().mapToLong(StoreOperations::weight).sum() >= MANY_BYTES && ask(files)) {
+    while (StoreOperations.weight(files) >= MANY_BYTES && ask(files)) {
       List<FileRef> before = files;
       files = endangered.get();
       if (!Set.copyOf(files).containsAll(before)) {

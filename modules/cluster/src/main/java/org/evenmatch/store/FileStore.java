@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
 public final class FileStore implements LeaderFiles, AutoCloseable {
+  private static final Duration ROLL_CHECK = Duration.ofMillis(200);
+
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("store").factory());
   private final ReplicaMaintenance maintenance = new ReplicaMaintenance();
@@ -83,8 +85,9 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
         "replication-monitor",
         term ->
             new ReplicationMonitor(
-                    cluster, nodes, rpc, enforcer::underWay, enforcer::absent, awaited)
+                    cluster, nodes, rpc, enforcer::underWay, this::absent, awaited)
                 .run(term));
+    cluster.whileLeading("roll-calls", this::callRolls);
   }
 
   /** Serves the copies, with no background work and no early hedges of saves. */
@@ -107,7 +110,7 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
     shared = new RangeCache(reader, budget);
     writer = new ReplicaWriter(nodes, rpc, disk, threads, shortestHedge);
     inspector = new ReplicaInspector(nodes, rpc);
-    enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
+    enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector, shortestHedge);
     replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector, maintenance::suspect);
     moments = new Moments(cluster, rpc, disk, leadership::get);
     rpc.serveUpload(StoreOperations.PUT, this::put);
@@ -123,7 +126,7 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
         StoreOperations.TRIM, batch -> new StoreOperations.Names(replicas.trim(batch.files())));
     rpc.serve(
         StoreOperations.RESTORE,
-        batch -> new StoreOperations.Batch(enforcer.restoreHere(batch.files())));
+        batch -> new StoreOperations.Batch(enforcer.restoreHere(batch.files(), Set.of())));
   }
 
   private static MemoryBudget noCache() {
@@ -313,6 +316,10 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
     }
   }
 
+  Map<String, Duration> absent() {
+    return enforcer.absent();
+  }
+
   ReplicaManager replicas() {
     return replicas;
   }
@@ -323,6 +330,14 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
       LockSupport.park();
     }
     leadership.compareAndSet(term, null);
+  }
+
+  /** A new leader finds out at once who was lost with the last, if a commit will soon ask. */
+  private void callRolls(Leadership term) {
+    if (term.read(ReplicationMonitor::isFollowing)) {
+      callRoll("");
+    }
+    Retry.repeat("roll-calls", ROLL_CHECK, () -> enforcer.refreshRoll(cluster.storage()));
   }
 
   private boolean sameCopies(StoreOperations.Holding holding) {

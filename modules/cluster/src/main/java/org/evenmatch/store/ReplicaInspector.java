@@ -24,8 +24,7 @@ final class ReplicaInspector {
   /** Each of these calls waits while a disk is read through. */
   private static final int THOROUGH_AT_ONCE = 512;
 
-  static final Duration AT_ONCE = Duration.ofSeconds(1);
-  private static final Duration GLANCE = Duration.ofSeconds(3);
+  static final Duration GLANCE = Duration.ofSeconds(3);
   private static final Duration THOROUGH = Duration.ofSeconds(30);
 
   private record Bad(FileRef file, String node, Problem problem) {}
@@ -75,21 +74,22 @@ final class ReplicaInspector {
         fit.isEmpty() ? fit : List.of(fit.get(Math.floorMod(file.name().hashCode(), fit.size()))));
   }
 
-  /** The holders that say at once that they have all the files that they are asked for. */
+  /** The holders that say that they have all the files that they are asked for. */
   List<String> vouching(StoreOperations.RollCall call) {
-    return Parallel.map(call.questions(), CALLS_AT_ONCE, this::vouch).stream()
+    return Parallel.map(
+            call.questions(), CALLS_AT_ONCE, it -> Optional.of(it.node()).filter(_ -> vouches(it)))
+        .stream()
         .flatMap(Optional::stream)
         .toList();
   }
 
-  private Optional<String> vouch(StoreOperations.Inspect question) {
+  boolean vouches(StoreOperations.Inspect question) {
     try {
       StoreOperations.Findings found =
-          rpc.call(nodes.address(question.node()), StoreOperations.INSPECT, question, AT_ONCE);
-      return Optional.of(question.node())
-          .filter(_ -> found.missing().isEmpty() && found.damaged().isEmpty());
+          rpc.call(nodes.address(question.node()), StoreOperations.INSPECT, question, GLANCE);
+      return found.missing().isEmpty() && found.damaged().isEmpty();
     } catch (Failure e) {
-      return Optional.empty();
+      return false;
     }
   }
 

@@ -1,5 +1,8 @@
 package org.evenmatch.store;
 
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.evenmatch.membership.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,62 +32,110 @@ import org.evenmatch.rpc.Rpc;
 
 /** Makes sure that files have all their copies right now, as each holder confirms. */
 final class ReplicationEnforcer {
-  /** Past this many holders, the asking is shared out, so that no node calls the whole cluster. */
-  private static final int DIRECT_HOLDERS = 48;
-
-  private static final int DELEGATES = 32;
-
   /** A holder of more files could not answer for them in time. */
   private static final int ROLL_CALL_FILES = 2000;
 
-  private static final Duration ROLL_CALL_LIMIT = ReplicaInspector.AT_ONCE.multipliedBy(2);
+  /** A holder gets this much more time for each byte that would have to be copied in its place. */
+  private static final long NANOS_PER_BYTE = 50;
+
+  /** If more than one in so many holders are late, the cause is load, which copies would add to. */
+  private static final int HOLDERS_PER_LATE_ONE = 10;
+
+  private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration DELEGATE_LIMIT = Duration.ofSeconds(10);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(20);
   private static final Duration FETCH_LIMIT_IF_DOUBTED = Duration.ofSeconds(5);
 
-  private record Order(String target, List<FileRef> files) {}
+  private record Order(String target, List<FileRef> files, Duration limit) {}
 
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final FileLookup lookup;
-  private final Attendance attendance = new Attendance(this::answering, System::nanoTime);
+  private final Attendance attendance;
   private final Queue<List<Order>> underWay = new ConcurrentLinkedQueue<>();
   private final ReplicaInspector inspector;
 
-  ReplicationEnforcer(StoreNodes nodes, Rpc rpc, FileLookup lookup, ReplicaInspector inspector) {
+  private final RollCaller rolls;
+  private final Duration patience;
+
+  /** All its waits for slow nodes are multiples of {@code shortestHedge}. */
+  ReplicationEnforcer(
+      StoreNodes nodes, Rpc rpc, FileLookup lookup, ReplicaInspector inspector, Duration shortestHedge) {
     this.lookup = lookup;
     this.nodes = nodes;
     this.rpc = rpc;
     this.inspector = inspector;
+    rolls = new RollCaller(nodes, rpc, inspector, shortestHedge.multipliedBy(8));
+    attendance = new Attendance(this::answering, shortestHedge.multipliedBy(20), System::nanoTime);
+    patience = shortestHedge.multipliedBy(5);
   }
 
   /** Returns the files whose holders changed. */
   List<FileRef> restore(List<FileRef> files) {
-    Map<String, List<String>> byHolder = new HashMap<>();
+    Map<String, List<FileRef>> byHolder = new HashMap<>();
     for (FileRef file : files) {
       for (String holder : file.holders()) {
-        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.name());
+        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file);
       }
     }
-    if (byHolder.size() <= DIRECT_HOLDERS) {
-      return restoreHere(files);
+    byHolder.entrySet().removeIf(it -> !nodes.isUp(it.getKey()) || it.getValue().size() > ROLL_CALL_FILES);
+    Set<String> vouching = new HashSet<>();
+    Set<String> late = new HashSet<>();
+    callRoll(byHolder)
+        .forEach(
+            (node, answer) -> {
+              if (!answer.isDone()) {
+                late.add(node);
+              } else if (answer.resultNow()) {
+                vouching.add(node);
+              }
+            });
+    List<FileRef> doubtful =
+        files.stream().filter(it -> isShort(it) || !vouching.containsAll(it.holders())).toList();
+    if (late.size() > Math.ceilDiv(byHolder.size(), HOLDERS_PER_LATE_ONE)
+        || doubtful.stream().anyMatch(it -> Collections.disjoint(it.holders(), vouching))) {
+      late.clear();
     }
-    Set<String> vouching = callRoll(byHolder);
-    List<FileRef> doubtful = new ArrayList<>();
-    for (FileRef file : files) {
-      if (isShort(file) || !vouching.containsAll(file.holders())) {
-        doubtful.add(file);
-      }
-    }
-    return doubtful.isEmpty() ? List.of() : restoreThroughHolders(doubtful);
+    late.forEach(node -> nodes.doubts().overtaken(node, patience.toNanos()));
+    return doubtful.isEmpty() ? List.of() : restoreThroughHolders(doubtful, late);
+  }
+
+  /** Asks each holder for its files, and waits for none longer than copying them would take. */
+  private Map<String, CompletableFuture<Boolean>> callRoll(Map<String, List<FileRef>> byHolder) {
+    long start = System.nanoTime();
+    Map<String, CompletableFuture<Boolean>> answers =
+        rolls.ask(
+            byHolder.entrySet().stream()
+                .map(it -> new StoreOperations.Inspect(it.getKey(), StoreOperations.names(it.getValue()), false))
+                .toList());
+    Duration least = patience.plus(rolls.delay(answers.size()));
+    answers.forEach(
+        (node, answer) -> {
+          Duration limit = Collections.min(List.of(ReplicaInspector.GLANCE,
+              least.plus(copying(byHolder.getOrDefault(node, List.of())))));
+          while (!answer.isDone() && !Threads.passed(limit, start) && nodes.isUp(node)) {
+            Threads.await(answer, POLL);
+            StoreNodes.checkInterrupt();
+          }
+        });
+    return answers;
+  }
+
+  private static Duration copying(List<FileRef> files) {
+    return Duration.ofNanos(NANOS_PER_BYTE * StoreOperations.weight(files));
   }
 
   void callRoll(String run, List<Peer> storage) {
     attendance.begin(run, boots(storage));
   }
 
+  /** See {@link Attendance#refresh}. */
+  void refreshRoll(List<Peer> storage) {
+    attendance.refresh(boots(storage));
+  }
+
   /** See {@link Attendance#absent}. */
-  Set<String> absent() {
+  Map<String, Duration> absent() {
     return attendance.absent();
   }
 
@@ -101,9 +152,22 @@ final class ReplicationEnforcer {
       Collection<String> kept,
       List<String> pins,
       List<String> round) {
+    Attendance.Roll roll = attendance.since(round, boots(storage));
+    Set<String> present = roll.afterMost();
+    List<FileRef> files = endangered(storage, present, table, kept, pins);
+    if (files.isEmpty()) {
+      return files;
+    }
+    Set<String> later =
+        roll.after(files.stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet()));
+    return later.equals(present) ? files : endangered(storage, later, table, kept, pins);
+  }
+
+  private List<FileRef> endangered(
+      List<Peer> storage, Set<String> present, Metadata table, Collection<String> kept, List<String> pins) {
     List<Peer> lasting = storage.stream().filter(peer -> !peer.draining()).toList();
     Map<String, String> boots = new HashMap<>(boots(storage));
-    boots.keySet().retainAll(attendance.since(round, boots));
+    boots.keySet().retainAll(present);
     Set<String> resting =
         lasting.stream()
             .filter(Peer::resting)
@@ -124,55 +188,12 @@ final class ReplicationEnforcer {
         .toList();
   }
 
-  private Set<String> answering(Set<String> asked) {
-    List<StoreOperations.Inspect> roll =
-        asked.stream().map(node -> new StoreOperations.Inspect(node, List.of(), false)).toList();
-    return roll.size() <= DIRECT_HOLDERS
-        ? Set.copyOf(inspector.vouching(new StoreOperations.RollCall(roll)))
-        : delegateRoll(roll);
+  private Map<String, CompletableFuture<Boolean>> answering(Set<String> asked) {
+    return rolls.ask(
+        asked.stream().map(node -> new StoreOperations.Inspect(node, List.of(), false)).toList());
   }
 
-  /** The holders that have all their files. Each is asked once, by one of a few delegates. */
-  private Set<String> callRoll(Map<String, List<String>> byHolder) {
-    return delegateRoll(
-        byHolder.entrySet().stream()
-            .filter(held -> nodes.isTrusted(held.getKey()))
-            .filter(held -> held.getValue().size() <= ROLL_CALL_FILES)
-            .map(held -> new StoreOperations.Inspect(held.getKey(), held.getValue(), false))
-            .toList());
-  }
-
-  private Set<String> delegateRoll(List<StoreOperations.Inspect> roll) {
-    List<List<StoreOperations.Inspect>> shares =
-        roll.stream()
-            .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(roll.size(), DELEGATES))))
-            .toList();
-    Set<String> vouching = new HashSet<>();
-    Parallel.map(shares, DELEGATES, this::callRoll).forEach(vouching::addAll);
-    return vouching;
-  }
-
-  private List<String> callRoll(List<StoreOperations.Inspect> share) {
-    // A silent delegate must not make its whole share look absent.
-    List<String> delegates =
-        share.stream()
-            .map(StoreOperations.Inspect::node)
-            .sorted(Comparator.comparing(node -> !nodes.isTrusted(node)))
-            .limit(2)
-            .toList();
-    StoreOperations.RollCall question = new StoreOperations.RollCall(share);
-    for (String delegate : delegates) {
-      try {
-        return call(delegate, StoreOperations.ROLL_CALL, question, ROLL_CALL_LIMIT).names();
-      } catch (Failure e) {
-        StoreNodes.checkInterrupt();
-        nodes.doubt(delegate);
-      }
-    }
-    return List.of();
-  }
-
-  private List<FileRef> restoreThroughHolders(List<FileRef> files) {
+  private List<FileRef> restoreThroughHolders(List<FileRef> files, Set<String> late) {
     Map<String, List<FileRef>> byFirstHolder = new TreeMap<>();
     Set<String> holders = new HashSet<>();
     for (FileRef file : files) {
@@ -180,20 +201,20 @@ final class ReplicationEnforcer {
       String first = file.holders().isEmpty() ? nodes.self() : file.holders().getFirst();
       byFirstHolder.computeIfAbsent(first, _ -> new ArrayList<>()).add(file);
     }
-    if (holders.size() <= DIRECT_HOLDERS) {
-      return restoreHere(files);
+    if (holders.size() <= RollCaller.DIRECT_NODES) {
+      return restoreHere(files, late);
     }
     List<List<FileRef>> shares =
         byFirstHolder.values().stream()
             .flatMap(List::stream)
-            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), DELEGATES)))
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), RollCaller.DELEGATES)))
             .toList();
-    return Parallel.map(shares, DELEGATES, this::delegate).stream().flatMap(List::stream).toList();
+    return Parallel.map(shares, RollCaller.DELEGATES, this::delegate).stream().flatMap(List::stream).toList();
   }
 
-  /** Returns the files whose holders changed. */
-  List<FileRef> restoreHere(List<FileRef> files) {
-    List<FileRef> current = confirmed(files);
+  /** Returns the files whose holders changed. The {@code late} holders are not asked again. */
+  List<FileRef> restoreHere(List<FileRef> files, Set<String> late) {
+    List<FileRef> current = confirmed(files, late);
     Map<String, Failure> problems = new LinkedHashMap<>();
     while (true) {
       List<Order> orders = plan(current, problems);
@@ -210,8 +231,9 @@ final class ReplicationEnforcer {
   }
 
   /** The files with the holders that answer for them. The table is asked only if hints fail. */
-  private List<FileRef> confirmed(List<FileRef> files) {
-    List<FileRef> found = glance(files);
+  private List<FileRef> confirmed(List<FileRef> files, Set<String> late) {
+    List<FileRef> found =
+        glance(files.stream().map(it -> it.heldBy(DiskAudit.except(it.holders(), late))).toList());
     Map<String, FileRef> lacking = new LinkedHashMap<>();
     found.stream().filter(this::isShort).forEach(file -> lacking.put(file.name(), file));
     Map<String, List<String>> asked = new HashMap<>();
@@ -263,7 +285,7 @@ final class ReplicationEnforcer {
         StoreNodes.checkInterrupt();
       }
     }
-    return restoreHere(share);
+    return restoreHere(share, Set.of());
   }
 
   private <Q, A> A call(String node, Operation<Q, A> operation, Q request, Duration limit) {
@@ -289,8 +311,21 @@ final class ReplicationEnforcer {
       }
     }
     List<Order> orders = new ArrayList<>();
-    byTarget.forEach((target, wanted) -> orders.add(new Order(target, wanted)));
+    byTarget.forEach((target, wanted) -> orders.add(new Order(target, wanted, limit(target, wanted, problems.keySet()))));
     return orders;
+  }
+
+  /** A target gets little time while another could take its place, and each next one twice that. */
+  private Duration limit(String target, List<FileRef> files, Set<String> failed) {
+    Duration longest = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
+    Set<String> tried = new HashSet<>(failed);
+    tried.add(target);
+    boolean hasSpare =
+        files.stream()
+            .map(this::lasting)
+            .allMatch(it -> it.size() + 1 >= nodes.copies() && nodes.next(target, 0, it, tried).filter(nodes::isTrusted).isPresent());
+    Duration brief = patience.plus(copying(files)).multipliedBy(4L << Math.min(failed.size(), 8));
+    return hasSpare ? Collections.min(List.of(brief, longest)) : longest;
   }
 
   /** The files that this node is having copied right now, and that healing can leave alone. */
@@ -318,18 +353,17 @@ final class ReplicationEnforcer {
     return Parallel.map(
             StoreOperations.batches(order.files()),
             StoreOperations.BATCHES_AT_ONCE,
-            batch -> fetch(order.target(), batch, failed))
+            batch -> fetch(order.target(), batch, order.limit(), failed))
         .stream()
         .flatMap(List::stream)
         .toList();
   }
 
-  private List<FileRef> fetch(String target, List<FileRef> batch, Map<String, Failure> failed) {
+  private List<FileRef> fetch(String target, List<FileRef> batch, Duration limit, Map<String, Failure> failed) {
     List<FileRef> gained = new ArrayList<>();
     if (failed.containsKey(target)) {
       return gained;
     }
-    Duration limit = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
     try {
       StoreOperations.Fetch request = new StoreOperations.Fetch(target, batch, false);
       Set<String> held = Set.copyOf(call(target, StoreOperations.FETCH, request, limit).names());

@@ -78,7 +78,7 @@ final class ReplicationMonitor {
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final Supplier<Set<String>> restoring;
-  private final Supplier<Set<String>> absent;
+  private final Supplier<Map<String, Duration>> absent;
   private final AwaitedFiles commits;
   private final OrderTracker urgent;
   private final OrderTracker routine;
@@ -91,14 +91,14 @@ final class ReplicationMonitor {
   /**
    * It leaves alone the files that a commit is {@code restoring}.
    *
-   * @param absent the nodes that have just missed a roll call
+   * @param absent the nodes that have just missed a roll call, and for how long each has been silent
    */
   ReplicationMonitor(
       Cluster cluster,
       StoreNodes nodes,
       Rpc rpc,
       Supplier<Set<String>> restoring,
-      Supplier<Set<String>> absent,
+      Supplier<Map<String, Duration>> absent,
       AwaitedFiles commits) {
     this.absent = absent;
     this.commits = commits;
@@ -162,7 +162,7 @@ final class ReplicationMonitor {
     start(plan, threads);
   }
 
-  private static boolean isFollowing(ClusterState state) {
+  static boolean isFollowing(ClusterState state) {
     return state.orders().all().values().stream().anyMatch(order -> !order.live().isEmpty());
   }
 
@@ -172,7 +172,7 @@ final class ReplicationMonitor {
    * which copying would add to.
    */
   private List<Peer> withSilentDown(List<Peer> peers) {
-    Set<String> missed = absent.get();
+    Set<String> missed = absent.get().keySet();
     Predicate<Peer> isSilent =
         peer -> peer.slow() == Slowness.ANSWERS && missed.contains(peer.member().id());
     return peers.stream().filter(isSilent).count() > cluster.tolerate()
@@ -240,7 +240,7 @@ final class ReplicationMonitor {
 
   private Roster roster() {
     long up = cluster.peers().stream().filter(Peer::up).count();
-    return new Roster(nodes.takers(), up, absent.get());
+    return new Roster(nodes.takers(), up, absent.get().keySet());
   }
 
   private Set<String> awaited(ReplicationPlanner planner, List<Peer> peers, long now) {

@@ -97,6 +97,10 @@ final class StoreOperations {
     return Math.max(file.size(), BATCH_BYTES / BATCH_FILES);
   }
 
+  static long weight(Collection<FileRef> files) {
+    return files.stream().mapToLong(StoreOperations::weight).sum();
+  }
+
   static List<String> names(Collection<FileRef> files) {
     return files.stream().map(FileRef::name).toList();
   }

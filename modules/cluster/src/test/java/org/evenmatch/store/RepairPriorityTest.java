@@ -1,5 +1,7 @@
 package org.evenmatch.store;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
@@ -25,9 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's healing, step by step. The clock stands still, and orders run when they are let. */
 class RepairPriorityTest {
+  private static final Duration ONE_CALL = Duration.ofSeconds(1);
+
   private final Orders orders = new Orders();
   private final AwaitedFiles awaited = new AwaitedFiles();
-  private final Set<String> absent = new HashSet<>();
+  private final Map<String, Duration> absent = new HashMap<>();
   @TempDir private Path root;
   private StoreFixture fixture;
   private Leadership leadership;
@@ -197,7 +201,7 @@ class RepairPriorityTest {
     follow();
     fixture.cluster.setSlow("n1", Slowness.ANSWERS);
     fixture.cluster.setSlow("n2", Slowness.SYNCS);
-    absent.addAll(List.of("n2", "n3"));
+    List.of("n2", "n3").forEach(node -> absent.put(node, ONE_CALL));
 
     assertThat(step()).isEmpty();
   }
@@ -248,7 +252,7 @@ class RepairPriorityTest {
 
   private void fallSilent(String node) {
     fixture.cluster.setSlow(node, Slowness.ANSWERS);
-    absent.add(node);
+    absent.put(node, ONE_CALL);
   }
 
   private FileRef storeOn(String... holders) {

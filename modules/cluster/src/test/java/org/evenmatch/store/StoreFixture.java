@@ -72,6 +72,7 @@ final class StoreFixture implements AutoCloseable {
   private final Duration shortestHedge;
   private final Map<String, FileStore> stores = new TreeMap<>();
   private final Map<String, Cluster> views = new TreeMap<>();
+  private final Map<String, Rpc> rpcs = new TreeMap<>();
   private final Map<Object, byte[]> syncedBytes = new ConcurrentHashMap<>();
   private final Map<Path, Map<Path, Object>> syncedEntries = new ConcurrentHashMap<>();
 
@@ -101,6 +102,7 @@ final class StoreFixture implements AutoCloseable {
     Cluster view =
         cluster.add(new Member(id, name, name, zones.getOrDefault(name, ""), 1, 1L << 30), rpc);
     views.put(id, view);
+    rpcs.put(id, rpc);
     FileStore store =
         background
             ? new FileStore(root.resolve(id), view, rpc)
@@ -111,6 +113,10 @@ final class StoreFixture implements AutoCloseable {
                 shortestHedge);
     stores.put(id, store);
     return store;
+  }
+
+  Rpc rpc(String id) {
+    return rpcs.get(id);
   }
 
   Cluster view(String id) {

@@ -1,0 +1,81 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evenmatch.store.StoreFixture.bytes;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Rpc;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Calls to a hung node never end, so whatever waits for one fails by the time-out. */
+@Timeout(120)
+class SlowHoldersTest {
+  @TempDir Path root;
+
+  @Test
+  void aCommitDoesNotWaitForANodeThatHoldsNoneOfItsFiles() {
+    try (StoreFixture fixture = new StoreFixture(root, 6, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      fixture.auditAll();
+      FileStore store = fixture.store("n0");
+      fixture.hung.add(fixture.outsider(file));
+
+      assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).isEmpty();
+      assertThat(store.absent()).as("nobody has waited for a verdict").isEmpty();
+
+      fixture.paused.add(file.holders().getLast());
+      assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).containsExactly(file);
+    }
+  }
+
+  @Test
+  void aSmallFileIsCopiedInPlaceOfAHolderThatIsLateToConfirmIt() {
+    try (StoreFixture fixture = new StoreFixture(root, 6, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      String late = file.holders().getLast();
+      fixture.hung.add(late);
+
+      FileRef restored = fixture.store("n0").restore(List.of(file)).getFirst();
+
+      assertThat(restored.holders()).hasSize(3).doesNotContain(late);
+      assertThat(fixture.goodCopies(file)).containsAll(restored.holders());
+    }
+  }
+
+  @Test
+  void inAGridTheRelaysCallTheRollAndASilentOneHidesNoOtherNode() {
+    try (StoreFixture fixture = new StoreFixture(root, 64, false)) {
+      Rpc rpc = fixture.rpc("n0");
+      rpc.setRoutes(
+          address -> {
+            int number = Integer.parseInt(address.substring(1));
+            return number < 8 || number % 8 == 0 ? List.of() : List.of("n" + number / 8 * 8);
+          });
+      StoreNodes nodes = new StoreNodes(fixture.view("n0"));
+      ReplicaInspector inspector = new ReplicaInspector(nodes, rpc);
+      List<StoreOperations.Inspect> all =
+          IntStream.range(0, 64)
+              .mapToObj(number -> new StoreOperations.Inspect("n" + number, List.of(), false))
+              .toList();
+
+      assertThat(new RollCaller(nodes, rpc, inspector, Duration.ofHours(1)).ask(all).values())
+          .allMatch(CompletableFuture::join);
+      assertThat(fixture.calls).filteredOn(call -> call.endsWith("rollCall")).hasSize(7 + 8);
+      assertThat(fixture.calls).contains("n8 n9 store.inspect", "n56 n63 store.inspect");
+
+      fixture.hung.add("n8");
+      Map<String, CompletableFuture<Boolean>> answers =
+          new RollCaller(nodes, rpc, inspector, Duration.ZERO).ask(all);
+      assertThat(IntStream.range(9, 16)).allMatch(number -> answers.get("n" + number).join());
+      assertThat(answers.get("n8")).isNotDone();
+    }
+  }
+}
