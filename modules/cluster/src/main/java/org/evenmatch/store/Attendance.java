@@ -15,13 +15,12 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Threads;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which storage nodes answer calls. A small round is over before the failure detector notices a
  * death, so a node's copies count for a commit only if it has answered a call that began no earlier
- * than the round, and in the last 2 s. While rounds go on, the roll is called often enough for that,
- * so a commit seldom waits. See journal/commits-that-wait-for-little.md.
+ * than the round, and in the last 2 s. While rounds go on, the roll is called often enough for
+ * that, so a commit seldom waits. See journal/commits-that-wait-for-little.md.
  */
 final class Attendance {
   /** Rolls begin at least this far apart for each node: three a second among 1,000 nodes. */
@@ -60,7 +59,8 @@ final class Attendance {
    */
   Attendance(
       Function<Set<String>, Map<String, CompletableFuture<Boolean>>> callRoll,
-      Duration silence, LongSupplier nanoClock) {
+      Duration silence,
+      LongSupplier nanoClock) {
     this.silenceNanos = silence.toNanos();
     this.callRoll = callRoll;
     this.nanoClock = nanoClock;
@@ -86,7 +86,8 @@ final class Attendance {
   /** The roll for a commit of some runs: since the latest of them began, or else since now. */
   synchronized Roll since(List<String> runs, Map<String, String> boots) {
     long now = now();
-    Long start = runs.stream().map(starts::get).filter(Objects::nonNull).max(Long::compare).orElse(null);
+    Long start =
+        runs.stream().map(starts::get).filter(Objects::nonNull).max(Long::compare).orElse(null);
     if (start != null) {
       refreshUntil = now + ROUND_NANOS;
     }

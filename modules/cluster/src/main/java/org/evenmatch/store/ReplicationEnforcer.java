@@ -1,11 +1,9 @@
 package org.evenmatch.store;
 
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import org.evenmatch.membership.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
@@ -24,6 +23,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.file.FindKeptFiles;
 import org.evenmatch.metadata.file.ListWeakPlacements;
@@ -60,7 +60,11 @@ final class ReplicationEnforcer {
 
   /** All its waits for slow nodes are multiples of {@code shortestHedge}. */
   ReplicationEnforcer(
-      StoreNodes nodes, Rpc rpc, FileLookup lookup, ReplicaInspector inspector, Duration shortestHedge) {
+      StoreNodes nodes,
+      Rpc rpc,
+      FileLookup lookup,
+      ReplicaInspector inspector,
+      Duration shortestHedge) {
     this.lookup = lookup;
     this.nodes = nodes;
     this.rpc = rpc;
@@ -78,7 +82,9 @@ final class ReplicationEnforcer {
         byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file);
       }
     }
-    byHolder.entrySet().removeIf(it -> !nodes.isUp(it.getKey()) || it.getValue().size() > ROLL_CALL_FILES);
+    byHolder
+        .entrySet()
+        .removeIf(it -> !nodes.isUp(it.getKey()) || it.getValue().size() > ROLL_CALL_FILES);
     Set<String> vouching = new HashSet<>();
     Set<String> late = new HashSet<>();
     callRoll(byHolder)
@@ -106,13 +112,19 @@ final class ReplicationEnforcer {
     Map<String, CompletableFuture<Boolean>> answers =
         rolls.ask(
             byHolder.entrySet().stream()
-                .map(it -> new StoreOperations.Inspect(it.getKey(), StoreOperations.names(it.getValue()), false))
+                .map(
+                    it ->
+                        new StoreOperations.Inspect(
+                            it.getKey(), StoreOperations.names(it.getValue()), false))
                 .toList());
     Duration least = patience.plus(rolls.delay(answers.size()));
     answers.forEach(
         (node, answer) -> {
-          Duration limit = Collections.min(List.of(ReplicaInspector.GLANCE,
-              least.plus(copying(byHolder.getOrDefault(node, List.of())))));
+          Duration limit =
+              Collections.min(
+                  List.of(
+                      ReplicaInspector.GLANCE,
+                      least.plus(copying(byHolder.getOrDefault(node, List.of())))));
           while (!answer.isDone() && !Threads.passed(limit, start) && nodes.isUp(node)) {
             Threads.await(answer, POLL);
             StoreNodes.checkInterrupt();
@@ -159,12 +171,17 @@ final class ReplicationEnforcer {
       return files;
     }
     Set<String> later =
-        roll.after(files.stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet()));
+        roll.after(
+            files.stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet()));
     return later.equals(present) ? files : endangered(storage, later, table, kept, pins);
   }
 
   private List<FileRef> endangered(
-      List<Peer> storage, Set<String> present, Metadata table, Collection<String> kept, List<String> pins) {
+      List<Peer> storage,
+      Set<String> present,
+      Metadata table,
+      Collection<String> kept,
+      List<String> pins) {
     List<Peer> lasting = storage.stream().filter(peer -> !peer.draining()).toList();
     Map<String, String> boots = new HashMap<>(boots(storage));
     boots.keySet().retainAll(present);
@@ -209,7 +226,9 @@ final class ReplicationEnforcer {
             .flatMap(List::stream)
             .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), RollCaller.DELEGATES)))
             .toList();
-    return Parallel.map(shares, RollCaller.DELEGATES, this::delegate).stream().flatMap(List::stream).toList();
+    return Parallel.map(shares, RollCaller.DELEGATES, this::delegate).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the files whose holders changed. The {@code late} holders are not asked again. */
@@ -311,7 +330,9 @@ final class ReplicationEnforcer {
       }
     }
     List<Order> orders = new ArrayList<>();
-    byTarget.forEach((target, wanted) -> orders.add(new Order(target, wanted, limit(target, wanted, problems.keySet()))));
+    byTarget.forEach(
+        (target, wanted) ->
+            orders.add(new Order(target, wanted, limit(target, wanted, problems.keySet()))));
     return orders;
   }
 
@@ -323,7 +344,10 @@ final class ReplicationEnforcer {
     boolean hasSpare =
         files.stream()
             .map(this::lasting)
-            .allMatch(it -> it.size() + 1 >= nodes.copies() && nodes.next(target, 0, it, tried).filter(nodes::isTrusted).isPresent());
+            .allMatch(
+                it ->
+                    it.size() + 1 >= nodes.copies()
+                        && nodes.next(target, 0, it, tried).filter(nodes::isTrusted).isPresent());
     Duration brief = patience.plus(copying(files)).multipliedBy(4L << Math.min(failed.size(), 8));
     return hasSpare ? Collections.min(List.of(brief, longest)) : longest;
   }
@@ -359,7 +383,8 @@ final class ReplicationEnforcer {
         .toList();
   }
 
-  private List<FileRef> fetch(String target, List<FileRef> batch, Duration limit, Map<String, Failure> failed) {
+  private List<FileRef> fetch(
+      String target, List<FileRef> batch, Duration limit, Map<String, Failure> failed) {
     List<FileRef> gained = new ArrayList<>();
     if (failed.containsKey(target)) {
       return gained;

@@ -99,7 +99,8 @@ final class RollCaller {
       return;
     }
     // The delegate may be the silent one, and also the relay of a plain call.
-    List<Share> others = all.stream().filter(other -> !other.delegate.equals(share.delegate)).toList();
+    List<Share> others =
+        all.stream().filter(other -> !other.delegate.equals(share.delegate)).toList();
     for (Inspect question : share.questions) {
       String delegate =
           others.isEmpty()

@@ -1,15 +1,15 @@
 package org.evenmatch.store;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,10 +36,15 @@ class AttendanceTest {
             rolls.add(Set.copyOf(asked));
             Map<String, CompletableFuture<Boolean>> each = new HashMap<>();
             asked.forEach(
-                node -> each.put(node, slow.getOrDefault(node, CompletableFuture.completedFuture(alive.contains(node)))));
+                node ->
+                    each.put(
+                        node,
+                        slow.getOrDefault(
+                            node, CompletableFuture.completedFuture(alive.contains(node)))));
             return each;
           },
-          Duration.ofSeconds(1), clock::get);
+          Duration.ofSeconds(1),
+          clock::get);
 
   @BeforeEach
   void aNodeDiesDuringARound() {

@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -138,7 +138,8 @@ class ReplicationPlannerTest {
           fixture.cluster.read(
               state -> plan.apply(planner(state.files().locations(), peers), pending))) {
         tried.add(order.node());
-        var answer = failures.computeIfAbsent(second + hangs.toSeconds(), _ -> new CompletableFuture<>());
+        var answer =
+            failures.computeIfAbsent(second + hangs.toSeconds(), _ -> new CompletableFuture<>());
         tracker.start(order.node(), order.files(), () -> answer);
       }
     }
