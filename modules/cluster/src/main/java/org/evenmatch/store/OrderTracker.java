@@ -1,7 +1,9 @@
 package org.evenmatch.store;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +29,19 @@ final class OrderTracker {
   /** Failures are forgotten so long after the last rest has ended, but not during an order. */
   private static final Duration MEMORY = Duration.ofMinutes(1);
 
-  private record Running(List<FileRef> files, Future<List<String>> done) {}
+  /** An order is late after this, and the time that its bytes take at 5 MB/s. */
+  private static final Duration LATE = Duration.ofSeconds(1);
+
+  private static final long LATE_NANOS_PER_BYTE = 200;
+
+  /** The last quarter of orders is late after this, and twice the time that most have taken. */
+  private static final Duration STRAGGLING = Duration.ofMillis(250);
+
+  private static final int ENDED_PER_STRAGGLER = 3;
+  private static final int TIMES_KEPT = 1024;
+  private static final int MOST_ORDERS_OF_A_FILE = 3;
+
+  private record Running(List<FileRef> files, Future<List<String>> done, long sentAt) {}
 
   private record Setback(int failures, long until) {}
 
@@ -39,6 +53,11 @@ final class OrderTracker {
   /** Kept by file, as a node's setback may be forgotten before all other nodes have had a try. */
   private final Map<String, List<String>> refusers = new HashMap<>();
 
+  /** The nanoseconds that the latest orders took, since none was out. */
+  private final Deque<Long> times = new ArrayDeque<>();
+
+  private long updatedAt;
+
   /** A file starts to rest once it has failed more often than {@code promptRetries}. */
   OrderTracker(StoreNodes nodes, int promptRetries) {
     this.nodes = nodes;
@@ -47,7 +66,7 @@ final class OrderTracker {
 
   /** Sends an order unless the node has one. Its answer names the files that succeeded. */
   void start(String node, List<FileRef> files, Supplier<Future<List<String>>> send) {
-    running.computeIfAbsent(node, _ -> new Running(files, send.get()));
+    running.computeIfAbsent(node, _ -> new Running(files, send.get(), updatedAt));
   }
 
   boolean isIdle() {
@@ -60,6 +79,7 @@ final class OrderTracker {
 
   /** Notes the orders that have ended, gives up those of nodes that are down, and sums up. */
   ReplicationPlanner.Pending update(long now) {
+    updatedAt = now;
     Set<String> underWay = new HashSet<>();
     for (String node : List.copyOf(running.keySet())) {
       Running order = Objects.requireNonNull(running.get(node));
@@ -71,9 +91,14 @@ final class OrderTracker {
         underWay.addAll(StoreOperations.names(order.files()));
       }
     }
+    if (running.isEmpty()) {
+      times.clear();
+    }
     setbacks
         .entrySet()
-        .removeIf(it -> !underWay.contains(it.getKey()) && now - it.getValue().until() > MEMORY.toNanos());
+        .removeIf(
+            it ->
+                !underWay.contains(it.getKey()) && now - it.getValue().until() > MEMORY.toNanos());
     refusers.keySet().retainAll(setbacks.keySet());
     Set<String> resting = new HashSet<>();
     setbacks.forEach(
@@ -85,6 +110,37 @@ final class OrderTracker {
     return new ReplicationPlanner.Pending(underWay, resting, new HashMap<>(refusers));
   }
 
+  /**
+   * The answer of {@link #update}, but a file whose orders are all late is free for one more. Their
+   * targets and sources count as its refusers, since either may be the slow one.
+   */
+  ReplicationPlanner.Pending hedging(ReplicationPlanner.Pending pending) {
+    long straggling =
+        times.size() < ENDED_PER_STRAGGLER * Math.max(1, running.size())
+            ? Long.MAX_VALUE
+            : STRAGGLING.toNanos()
+                + 2 * times.stream().sorted().skip(times.size() / 2).findFirst().orElseThrow();
+    Set<String> underWay = new HashSet<>(running.keySet());
+    Map<String, Integer> lateOrders = new HashMap<>();
+    Map<String, List<String>> slow = new HashMap<>(pending.refusers());
+    running.forEach(
+        (node, order) -> {
+          long late = LATE.toNanos() + LATE_NANOS_PER_BYTE * StoreOperations.weight(order.files());
+          for (FileRef file : order.files()) {
+            if (updatedAt - order.sentAt() < Math.min(late, straggling)
+                || lateOrders.merge(file.name(), 1, Integer::sum) >= MOST_ORDERS_OF_A_FILE) {
+              underWay.add(file.name());
+            } else {
+              List<String> all = new ArrayList<>(slow.getOrDefault(file.name(), List.of()));
+              all.add(node);
+              all.addAll(file.holders());
+              slow.put(file.name(), all);
+            }
+          }
+        });
+    return new ReplicationPlanner.Pending(underWay, pending.resting(), slow);
+  }
+
   private void end(String node, Running order, long now) {
     Future<List<String>> done = order.done();
     done.cancel(true);
@@ -92,6 +148,10 @@ final class OrderTracker {
     if (done.state() == Future.State.SUCCESS) {
       succeeded = done.resultNow();
       setbacks.remove(node);
+      times.addLast(now - order.sentAt());
+      if (times.size() > TIMES_KEPT) {
+        times.removeFirst();
+      }
     } else if (done.state() == Future.State.FAILED) {
       LOG.warn("Healing on {} failed: {}", nodes.name(node), done.exceptionNow().getMessage());
       // A node rests longer than its files, so that they are next offered to another.

@@ -13,7 +13,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
@@ -22,6 +24,8 @@ import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Slowness;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.order.OwnJobs;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.ReplicationPlanner.Order;
 import org.evenmatch.store.ReplicationPlanner.Pending;
@@ -49,6 +53,12 @@ final class ReplicationMonitor {
    */
   static final int URGENT_RETRIES = 4;
 
+  /** A node that holds nothing is healed after so much silence. */
+  private static final Duration SILENCE = Duration.ofMillis(1500);
+
+  private static final int HEALED_BYTES_PER_NANO = 2;
+  private static final int NODES_PER_SILENT_ONE = 20;
+
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration URGENT_TICK = Duration.ofMillis(10);
   private static final Duration IDLE_GAP = Duration.ofMillis(500);
@@ -72,7 +82,8 @@ final class ReplicationMonitor {
 
   private record Roster(List<String> takers, long up, Set<String> absent) {}
 
-  private record Survey(ReplicationPlanner planner, List<FileRef> unsettled) {}
+  private record Survey(
+      ReplicationPlanner planner, List<FileRef> unsettled, Set<String> inherited) {}
 
   private final Cluster cluster;
   private final StoreNodes nodes;
@@ -91,7 +102,8 @@ final class ReplicationMonitor {
   /**
    * It leaves alone the files that a commit is {@code restoring}.
    *
-   * @param absent the nodes that have just missed a roll call, and for how long each has been silent
+   * @param absent the nodes that have just missed a roll call, and for how long each has been
+   *     silent
    */
   ReplicationMonitor(
       Cluster cluster,
@@ -132,7 +144,7 @@ final class ReplicationMonitor {
     Pending hurried = urgent.update(now).with(taken);
     Pending usual = routine.update(now).with(taken);
     boolean inHurry = !requests.isEmpty() || leadership.read(ReplicationMonitor::isFollowing);
-    List<Peer> peers = inHurry ? withSilentDown(cluster.storage()) : cluster.storage();
+    List<Peer> peers = inHurry ? withSilentDown(cluster.storage(), leadership) : cluster.storage();
     Copysets copysets = nodes.copysets();
     if (inHurry) {
       Survey survey =
@@ -140,9 +152,10 @@ final class ReplicationMonitor {
               state -> {
                 ReplicationPlanner planner =
                     new ReplicationPlanner(state.files().locations(), peers, copysets);
-                return new Survey(planner, planner.unsettled());
+                List<FileRef> unsettled = planner.unsettled();
+                return new Survey(planner, unsettled, ofNextRounds(state, unsettled));
               });
-      if (hurry(survey, requests, peers, hurried, threads, now)) {
+      if (hurry(survey, requests, peers, urgent.hedging(hurried).with(taken), threads, now)) {
         return;
       }
     }
@@ -166,19 +179,50 @@ final class ReplicationMonitor {
     return state.orders().all().values().stream().anyMatch(order -> !order.live().isEmpty());
   }
 
+  /** The names of those that the next rounds will probably keep: all but those of users' runs. */
+  private static Set<String> ofNextRounds(ClusterState state, List<FileRef> files) {
+    if (files.isEmpty() || !isFollowing(state)) {
+      return Set.of();
+    }
+    List<String> own =
+        state.runs().all().stream()
+            .map(RunInfo::id)
+            .filter(id -> OwnJobs.isOwn(state.runs().get(id)))
+            .toList();
+    return files.stream()
+        .map(FileRef::name)
+        .filter(
+            name ->
+                state.runs().find(FileNames.owner(name)).isEmpty()
+                    || state.files().newToReferences(List.of(name)).isEmpty()
+                    || own.stream().anyMatch(run -> state.files().keeps(run, name)))
+        .collect(Collectors.toSet());
+  }
+
   /**
-   * No round commits while a holder is silent, and the detector's verdict takes seconds more. A
-   * mistake costs only spare copies. More silent nodes than may fail together suggest overload,
-   * which copying would add to.
+   * No round commits while a holder is silent, and the detector's verdict takes seconds more. So a
+   * node that misses the roll is healed once its heartbeats are late too, or once it has cost about
+   * as much time as healing it would. A mistake costs only spare copies. Many silent nodes suggest
+   * overload, which copying would add to.
    */
-  private List<Peer> withSilentDown(List<Peer> peers) {
-    Set<String> missed = absent.get().keySet();
-    Predicate<Peer> isSilent =
-        peer -> peer.slow() == Slowness.ANSWERS && missed.contains(peer.member().id());
-    return peers.stream().filter(isSilent).count() > cluster.tolerate()
+  private List<Peer> withSilentDown(List<Peer> peers, Leadership leadership) {
+    Map<String, Duration> missed = absent.get();
+    Set<String> silent = new HashSet<>();
+    for (Peer peer : peers) {
+      String id = peer.member().id();
+      Duration silence = missed.get(id);
+      if (silence != null && peer.up()) {
+        long bytes = leadership.read(state -> state.files().locations().bytesOn(id));
+        if (peer.slow() == Slowness.ANSWERS
+            || silence.compareTo(SILENCE.plusNanos(bytes / HEALED_BYTES_PER_NANO)) >= 0) {
+          silent.add(id);
+        }
+      }
+    }
+    return silent.size() > Math.max(cluster.tolerate(), peers.size() / NODES_PER_SILENT_ONE)
         ? peers
         : peers.stream()
-            .map(it -> isSilent.test(it) ? it.with(false, it.departure()) : it)
+            .map(it -> silent.contains(it.member().id()) ? it.with(false, it.departure()) : it)
             .toList();
   }
 
@@ -197,7 +241,12 @@ final class ReplicationMonitor {
         .forEach(peer -> awaited.remove(peer.member().id()));
     List<FileRef> lacking = planner.lacking(survey.unsettled(), awaited, hurried);
     Predicate<String> wanted =
-        name -> requests.isEmpty() || requests.stream().anyMatch(it -> it.names().contains(name));
+        name ->
+            survey.inherited().contains(name)
+                || requests.stream().anyMatch(it -> it.names().contains(name));
+    if (requests.isEmpty() && lacking.stream().map(FileRef::name).noneMatch(wanted)) {
+      wanted = _ -> true;
+    }
     start(new Plan(planner.hurry(lacking, awaited, wanted, hurried), false), threads);
     for (AwaitedFiles.Request request : requests) {
       if (urgent.isIdle()
@@ -224,13 +273,16 @@ final class ReplicationMonitor {
   }
 
   /**
-   * Planning gets a twentieth of the time. It gets up to half when a node comes or goes, an urgent
-   * order ends or a commit asks, as an endangered file may then be waiting.
+   * Planning gets a twentieth of the time, and a fifth while an urgent order or a silent node may
+   * become overdue. It gets up to half when a node comes or goes, an urgent order ends or a commit
+   * asks, as an endangered file may then be waiting.
    */
   private void pause(Duration planning, Roster roster) {
     long start = System.nanoTime();
-    Duration least = urgent.isIdle() && routine.isIdle() ? IDLE_GAP : TICK;
-    long gap = Math.clamp(20 * planning.toNanos(), least.toNanos(), LONGEST_GAP.toNanos());
+    boolean calm = urgent.isIdle() && roster.absent().isEmpty();
+    Duration least = calm && routine.isIdle() ? IDLE_GAP : TICK;
+    long gap =
+        Math.clamp((calm ? 20 : 5) * planning.toNanos(), least.toNanos(), LONGEST_GAP.toNanos());
     do {
       Threads.sleep(urgent.isIdle() ? TICK : URGENT_TICK);
     } while (System.nanoTime() - start < gap

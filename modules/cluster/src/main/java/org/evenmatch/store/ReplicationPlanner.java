@@ -55,6 +55,10 @@ public final class ReplicationPlanner {
       return underWay.contains(file.name()) || resting.contains(file.name());
     }
 
+    List<String> refusersOf(FileRef file) {
+      return refusers.getOrDefault(file.name(), List.of());
+    }
+
     boolean isRested(String node) {
       return !resting.contains(node);
     }
@@ -179,7 +183,10 @@ public final class ReplicationPlanner {
               : leastBusy(urgentTargets(file, counted(file), urgent), fetched, file).orElse(null);
       if (target != null) {
         // The target looks the other holders up only if this one fails.
-        List<String> source = leastBusy(sources(file).stream(), sent, file).stream().toList();
+        List<String> untried = DiskAudit.except(sources(file), urgent.refusersOf(file));
+        List<String> source =
+            leastBusy((untried.isEmpty() ? sources(file) : untried).stream(), sent, file).stream()
+                .toList();
         fetches.computeIfAbsent(target, _ -> new ArrayList<>()).add(file.heldBy(source));
       }
     }
@@ -349,7 +356,7 @@ public final class ReplicationPlanner {
     }
     int hash = file.name().hashCode() + turn;
     String start = sources.get(Math.floorMod(hash / copysets.rings(), sources.size()));
-    List<String> refusers = pending.refusers().getOrDefault(file.name(), List.of());
+    List<String> refusers = pending.refusersOf(file);
     for (Predicate<String> fit : fits) {
       Optional<String> untried =
           copysets.next(

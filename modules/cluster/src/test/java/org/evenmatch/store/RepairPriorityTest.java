@@ -1,24 +1,25 @@
 package org.evenmatch.store;
 
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Slowness;
+import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.StandingOrder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -207,6 +208,53 @@ class RepairPriorityTest {
   }
 
   @Test
+  void aNodeThatKeepsMissingTheRollIsHealedWithoutTheDetector() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    follow();
+    absent.put("n1", ONE_CALL.multipliedBy(2));
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(4);
+  }
+
+  @Test
+  void aLateOrderIsRepeatedWithAnotherTargetAndSource() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    follow();
+    fixture.kill("n1");
+    List<Runnable> late = step();
+    assertThat(step()).isEmpty();
+
+    pass(Duration.ofSeconds(2));
+    fixture.calls.clear();
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(3);
+
+    late.forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(4);
+    assertThat(
+            fixture.calls.stream()
+                .filter(it -> it.endsWith("store.read"))
+                .map(it -> it.split(" ", -1)[1]))
+        .containsExactlyInAnyOrder("n2", "n3");
+  }
+
+  @Test
+  void theLastOrderOfManyIsRepeatedSoon() {
+    List<FileRef> files = IntStream.range(0, 40).mapToObj(_ -> storeOn("n1", "n2", "n3")).toList();
+    follow();
+    fixture.kill("n1");
+    List<Runnable> sent = step();
+    pass(Duration.ofMillis(100));
+    sent.stream().skip(1).forEach(Runnable::run);
+    assertThat(step()).isEmpty();
+
+    pass(Duration.ofMillis(400));
+    step().forEach(Runnable::run);
+    assertThat(files).allMatch(file -> fixture.goodCopies(file).size() == 3);
+  }
+
+  @Test
   void manySilentNodesWaitForTheDetector() {
     storeOn("n1", "n2", "n3");
     follow();
@@ -240,6 +288,28 @@ class RepairPriorityTest {
           assertThat(left.join()).isEmpty();
         });
     assertThat(fixture.goodCopies(other)).hasSize(2);
+  }
+
+  @Test
+  void whatRoundsKeepComesBeforeAUsersJobAlthoughNoCommitAsksYet() {
+    FileRef kept = storeOn("n1", "n2", "n3");
+    String job =
+        fixture.cluster.read(
+            state -> {
+              CompactionFixture loads = new CompactionFixture(root, state, new MemoryFiles());
+              loads.load("a", false, List.of());
+              return loads.startJob();
+            });
+    FileRef other = fixture.adopt(fixture.store("n1").sink(job).save(bytes(9), 9));
+    follow();
+    fixture.kill("n1");
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(kept)).hasSize(3);
+    assertThat(fixture.goodCopies(other)).hasSize(2);
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(other)).hasSize(3);
   }
 
   private void follow() {
