@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.ValueCache;
-import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.execution.worker.InProcessTasks;
 import org.evenmatch.files.FileRef;
@@ -120,17 +119,9 @@ final class SmallFlowContext implements FlowContext {
   /** False if files lack copies or may be damaged, which takes waiting and perhaps a fallback. */
   private boolean commitAtOnce(Flow.Commit commit) {
     phase("commit");
-    FutureTask<List<FileRef>> saving =
-        new FutureTask<>(() -> steps.files.saveOrRestore(steps.own(commit)));
-    Thread.startVirtualThread(saving);
-    boolean isSafe =
-        leader.files.unverified(steps.toVerify(commit)).isEmpty()
-            && steps.endangered(commit).isEmpty();
-    List<FileRef> saved = Waits.result(saving);
-    if (isSafe) {
-      steps.commit(commit, Map.of(), saved);
-    }
-    return isSafe;
+    Optional<List<FileRef>> saved = steps.confirmAtOnce(commit, steps.toVerify(commit));
+    saved.ifPresent(files -> steps.commit(commit, Map.of(), files));
+    return saved.isPresent();
   }
 
   private synchronized DurableFlowContext spread() {

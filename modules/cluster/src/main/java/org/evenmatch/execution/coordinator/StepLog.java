@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -244,6 +245,23 @@ final class StepLog implements AutoCloseable {
   List<FileRef> endangered(Flow.Commit commit) {
     return leader.files.endangered(
         inherited(commit), List.of(key.id()), deferred ? List.of(round) : List.of());
+  }
+
+  /**
+   * Has the run's own files saved or confirmed, beside the search for endangered ones.
+   *
+   * @param unread inherited files that a holder must yet verify
+   * @return them with their holders, or empty if inherited files lack copies or may be damaged
+   */
+  Optional<List<FileRef>> confirmAtOnce(Flow.Commit commit, List<FileRef> unread) {
+    FutureTask<List<FileRef>> saving = new FutureTask<>(() -> files.saveOrRestore(own(commit)));
+    Thread.startVirtualThread(saving);
+    try {
+      boolean isSafe = leader.files.unverified(unread).isEmpty() && endangered(commit).isEmpty();
+      return Optional.of(Waits.result(saving)).filter(_ -> isSafe);
+    } finally {
+      saving.cancel(true);
+    }
   }
 
   /**

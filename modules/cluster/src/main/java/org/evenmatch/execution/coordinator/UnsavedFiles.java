@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.LeaderFiles;
@@ -97,10 +98,11 @@ final class UnsavedFiles implements RunFiles, AutoCloseable {
     Map<Boolean, List<FileRef>> byUnsaved =
         files.stream().collect(Collectors.partitioningBy(file -> unsaved.containsKey(file.name())));
     List<FileRef> earlier = byUnsaved.getOrDefault(false, List.of());
-    return Stream.concat(
-            save(byUnsaved.getOrDefault(true, List.of())).stream(),
-            earlier.isEmpty() ? Stream.empty() : restore(earlier).stream())
-        .toList();
+    List<Supplier<List<FileRef>>> both =
+        List.of(
+            () -> save(byUnsaved.getOrDefault(true, List.of())),
+            () -> earlier.isEmpty() ? earlier : restore(earlier));
+    return Parallel.map(both, both.size(), Supplier::get).stream().flatMap(List::stream).toList();
   }
 
   /** Saves those of the files that are only here, and returns all with their real holders. */
