@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
 
 /** The files of {@link FileLocations}, by name and by their holders, with sums for each node. */
 final class FileIndex {
@@ -45,6 +46,10 @@ final class FileIndex {
   /** The same groups, by their number of holders. */
   private final Map<Integer, Set<Group>> byCopies = new HashMap<>();
 
+  /** The rule that was last asked about, and the groups that fail it with all their holders. */
+  private @Nullable DurabilityRule judgedBy;
+
+  private final Set<Group> weak = new HashSet<>();
   private long bytes;
 
   static long hash(String name) {
@@ -94,8 +99,26 @@ final class FileIndex {
     return placementsOf(groups.values().stream());
   }
 
-  List<FileLocations.Placement> unsettledPlacements(int copies, Predicate<String> live) {
-    return placementsOf(unsettledGroups(copies, live));
+  /** It reads all groups only if the rule is another than last time. */
+  List<FileLocations.Placement> doubtfulPlacements(DurabilityRule rule, Predicate<String> live) {
+    if (!rule.equals(judgedBy)) {
+      judgedBy = rule;
+      weak.clear();
+      groups.values().forEach(this::judge);
+    }
+    return placementsOf(Stream.concat(weak.stream(), groupsOnOthersThan(live)).distinct());
+  }
+
+  private void judge(Group group) {
+    if (judgedBy != null && !judgedBy.isDurable(group.holders)) {
+      weak.add(group);
+    }
+  }
+
+  private Stream<Group> groupsOnOthersThan(Predicate<String> live) {
+    return byHolder.values().stream()
+        .filter(it -> !live.test(it.node))
+        .flatMap(it -> it.groups.stream());
   }
 
   private static List<FileLocations.Placement> placementsOf(Stream<Group> groups) {
@@ -109,9 +132,8 @@ final class FileIndex {
     return Stream.concat(
             byCopies.entrySet().stream()
                 .filter(each -> each.getKey() != copies)
-                .map(Map.Entry::getValue),
-            byHolder.values().stream().filter(it -> !live.test(it.node)).map(it -> it.groups))
-        .flatMap(Set::stream)
+                .flatMap(each -> each.getValue().stream()),
+            groupsOnOthersThan(live))
         .distinct();
   }
 
@@ -136,6 +158,7 @@ final class FileIndex {
           file.holders().stream().map(node -> byHolder.computeIfAbsent(node, Held::new)).toList();
       group = new Group(holders.stream().map(held -> held.node).toList());
       groups.put(group.holders, group);
+      judge(group);
       byCopies.computeIfAbsent(holders.size(), _ -> new LinkedHashSet<>()).add(group);
       for (Held held : holders) {
         held.groups.add(group);
@@ -157,6 +180,7 @@ final class FileIndex {
     group.files.remove(name);
     if (group.files.isEmpty()) {
       groups.remove(group.holders);
+      weak.remove(group);
       Objects.requireNonNull(byCopies.get(group.holders.size())).remove(group);
       for (String node : group.holders) {
         byHolder.computeIfPresent(

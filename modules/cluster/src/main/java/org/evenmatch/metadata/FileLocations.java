@@ -193,9 +193,12 @@ public final class FileLocations {
     return files.unsettled(copies, live);
   }
 
-  /** The placements of those files, in no order. */
-  public List<Placement> unsettledPlacements(Predicate<String> live) {
-    return files.unsettledPlacements(copies, live);
+  /**
+   * The placements that fail a rule, or have a holder that is not live. While the rule stays the
+   * same, the cost follows their number.
+   */
+  public List<Placement> doubtfulPlacements(DurabilityRule rule, Predicate<String> live) {
+    return files.doubtfulPlacements(rule, live);
   }
 
   /** The sorted names of the files that pass a test. This reads the whole table. */

@@ -75,6 +75,21 @@ class ZonesTest {
   }
 
   @Test
+  void soIsOneThatComesToLieInOneZoneAfterAnEarlierCheck() {
+    fixture.auditAll();
+    FileStore store = fixture.store("n0");
+    FileRef spread = store.restore(List.of(file)).getFirst();
+    assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).isEmpty();
+
+    fixture.change(
+        table ->
+            DiskAudit.except(spread.holders(), file.holders())
+                .forEach(node -> table.locations().removeHolder(file.name(), node)));
+
+    assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).containsExactly(file);
+  }
+
+  @Test
   void aDrainWaitsForTheOnlyCopyOutsideAZone() {
     addSpareNode();
     fixture.auditAll();

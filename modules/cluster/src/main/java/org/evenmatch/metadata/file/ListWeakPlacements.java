@@ -34,11 +34,8 @@ public record ListWeakPlacements(Map<String, String> boots, Set<String> resting)
           }
         });
     DurabilityRule rule = DurabilityRule.of(state.members());
-    // A list of the right length, whose nodes all count, may still lie in one zone.
-    List<FileLocations.Placement> doubtful =
-        rule.promisesZone() ? table.placements() : table.unsettledPlacements(counting::contains);
     return new Answer(
-        doubtful.stream()
+        table.doubtfulPlacements(rule, counting::contains).stream()
             .map(placement -> new Weak(placement.holders(), placement.holdersAmong(counting)))
             .filter(it -> !rule.isDurable(it.counting))
             .toList());
