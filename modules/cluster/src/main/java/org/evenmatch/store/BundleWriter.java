@@ -4,19 +4,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
@@ -24,31 +18,28 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.LeaderFiles;
-import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the small files of one run on one copyset, with one call and one sync of the folder for
- * each holder. If a holder fails or lags, each file goes the usual way, which finds other nodes.
+ * each holder. If a holder fails or lags, another node gets the bundle.
  */
 final class BundleWriter implements LeaderFiles.Drafts {
   private static final int BUNDLE_BYTES = 4 << 20;
   private static final int BUNDLE_FILES = 64;
   private static final int BUNDLES_AT_ONCE = 2;
-  private static final Duration LAG = Duration.ofSeconds(1);
 
   private final StoreNodes nodes;
-  private final Rpc rpc;
   private final ReplicaDisk disk;
   private final ReplicaWriter writer;
   private final String owner;
   private final long random = ThreadLocalRandom.current().nextLong();
+  private final int ring = (int) (random >>> 33);
   private final AtomicLong named = new AtomicLong();
   private @Nullable List<String> holders;
 
-  BundleWriter(StoreNodes nodes, Rpc rpc, ReplicaDisk disk, ReplicaWriter writer, String owner) {
+  BundleWriter(StoreNodes nodes, ReplicaDisk disk, ReplicaWriter writer, String owner) {
     this.nodes = nodes;
-    this.rpc = rpc;
     this.disk = disk;
     this.writer = writer;
     this.owner = owner;
@@ -66,10 +57,7 @@ final class BundleWriter implements LeaderFiles.Drafts {
       List<String> chosen = new ArrayList<>();
       for (boolean more = true; more && !nodes.policy().isDurable(chosen); ) {
         more =
-            nodes
-                .next(nodes.self(), (int) (random >>> 33), chosen, Set.copyOf(chosen))
-                .map(chosen::add)
-                .isPresent();
+            nodes.next(nodes.self(), ring, chosen, Set.copyOf(chosen)).map(chosen::add).isPresent();
       }
       holders = List.copyOf(chosen);
     }
@@ -94,20 +82,6 @@ final class BundleWriter implements LeaderFiles.Drafts {
   }
 
   private List<FileRef> saveBundle(Map<FileRef, byte[]> bundle) {
-    List<FileRef> files = List.copyOf(bundle.keySet());
-    // The fit ones get it anyway: until the commit, the log cannot tell readers of other holders.
-    List<String> fit =
-        holders().stream().filter(node -> nodes.isTrusted(node) && nodes.takesFiles(node)).toList();
-    if (sendTo(fit, bundle) && fit.equals(holders()) && nodes.policy().isDurable(fit)) {
-      return files;
-    }
-    return Parallel.map(
-        files,
-        files.size(),
-        file -> writer.saveAs(file.name(), Objects.requireNonNull(bundle.get(file))));
-  }
-
-  private boolean sendTo(List<String> targets, Map<FileRef, byte[]> bundle) {
     ByteWriter body = new ByteWriter();
     List<StoreOperations.Put> puts = new ArrayList<>();
     bundle.forEach(
@@ -116,37 +90,29 @@ final class BundleWriter implements LeaderFiles.Drafts {
           puts.add(new StoreOperations.Put("", file.name(), file.size(), checksums));
           body.write(content);
         });
-    Map<String, FutureTask<Boolean>> calls = new LinkedHashMap<>();
-    for (String node : targets) {
-      FutureTask<Boolean> call = new FutureTask<>(() -> send(node, puts, body), true);
-      calls.put(node, call);
-      Thread.startVirtualThread(call);
-    }
-    long deadline = System.nanoTime() + LAG.toNanos();
-    boolean all = true;
-    for (Map.Entry<String, FutureTask<Boolean>> call : calls.entrySet()) {
-      try {
-        all &= call.getValue().get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-      } catch (ExecutionException | TimeoutException _) {
-        nodes.doubt(call.getKey());
-        all = false;
-      } catch (InterruptedException e) {
-        throw Failure.interrupted(e);
-      }
-    }
-    return all;
+    // The hinted ones get it anyway: until the commit, the log cannot tell readers of other
+    // holders.
+    List<String> up =
+        holders().stream().filter(it -> nodes.isUp(it) && nodes.takesFiles(it)).toList();
+    List<String> fit = up.stream().filter(nodes::isTrusted).toList();
+    List<String> stored =
+        writer.saveBundle(
+            node -> send(node, puts, body),
+            body.size(),
+            new Spreader.Choice(nodes.self(), ring),
+            fit.isEmpty() ? up : fit);
+    return bundle.keySet().stream().map(file -> file.heldBy(stored)).toList();
   }
 
   private void send(String node, List<StoreOperations.Put> puts, ByteWriter body) {
     if (node.equals(nodes.self())) {
       write(disk, puts, new ByteArrayInputStream(body.array(), 0, body.size()));
     } else {
-      rpc.upload(
-          nodes.address(node),
+      writer.upload(
+          node,
           StoreOperations.PUT_ALL,
           new StoreOperations.PutAll(node, puts),
-          ByteBuffer.wrap(body.array(), 0, body.size()),
-          LAG.multipliedBy(2));
+          ByteBuffer.wrap(body.array(), 0, body.size()));
     }
   }
 

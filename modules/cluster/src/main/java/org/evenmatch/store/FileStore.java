@@ -157,7 +157,7 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
 
   @Override
   public Drafts drafts(String owner) {
-    return new BundleWriter(nodes, rpc, disk, writer, owner);
+    return new BundleWriter(nodes, disk, writer, owner);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.evenmatch.store;
 
 import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.durability.DurabilityPolicy;
@@ -48,12 +48,14 @@ final class ReplicaWriter {
   private final Executor threads;
   private final String prefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
   private final HedgeDelay hedges;
+  private final HedgeDelay bundleHedges;
   private final AtomicLong saved = new AtomicLong();
   private final Spreader spreader = new Spreader(prefix.hashCode());
 
   ReplicaWriter(
       StoreNodes nodes, Rpc rpc, ReplicaDisk disk, Executor threads, Duration shortestHedge) {
     hedges = new HedgeDelay(shortestHedge);
+    bundleHedges = new HedgeDelay(shortestHedge);
     this.nodes = nodes;
     this.rpc = rpc;
     this.disk = disk;
@@ -71,28 +73,56 @@ final class ReplicaWriter {
         spreading || !nodes.takesFiles(nodes.self())
             ? spreader.next(nodes.copysets(), nodes.takers(), nodes.copies(), length)
             : new Spreader.Choice(nodes.self(), (int) number);
-    Save save = new Save(name, content, length, set.start(), set.ring(), spreading);
-    return new FileRef(name, length, save.run());
+    return save(name, content, length, set, spreading);
   }
 
   FileRef saveAs(String name, byte[] content) {
     Spreader.Choice set =
         spreader.next(nodes.copysets(), nodes.takers(), nodes.copies(), content.length);
-    return new FileRef(
-        name,
-        content.length,
-        new Save(name, content, content.length, set.start(), set.ring(), true).run());
+    return save(name, content, content.length, set, true);
   }
 
-  /** One file's way to its nodes. */
+  private FileRef save(
+      String name, byte[] content, int size, Spreader.Choice set, boolean spreading) {
+    byte[] checksums = new FileFormat(name, size).checksums(content);
+    var operation = spreading ? StoreOperations.PUT.viaRelays() : StoreOperations.PUT;
+    Consumer<String> send =
+        node -> {
+          if (node.equals(nodes.self())) {
+            disk.write(name, size, checksums, new ByteArrayInputStream(content, 0, size));
+          } else {
+            StoreOperations.Put put = new StoreOperations.Put(node, name, size, checksums);
+            upload(node, operation, put, ByteBuffer.wrap(content, 0, size));
+          }
+        };
+    return new FileRef(
+        name, size, new Save(send, size, set, List.of(), hedges).run(HedgeDelay.late(size)));
+  }
+
+  /**
+   * Sends a bundle of so many bytes to the {@code first} nodes, and on to others as for one file. A
+   * round waits for it, so it never gives a node more than half of a file's time.
+   *
+   * @return the nodes that have stored it
+   */
+  List<String> saveBundle(
+      Consumer<String> send, int size, Spreader.Choice set, List<String> first) {
+    return new Save(send, size, set, first, bundleHedges).run(HedgeDelay.late(size) / 2);
+  }
+
+  <Q> void upload(String node, Operation<Q, Rpc.Nothing> operation, Q request, ByteBuffer body) {
+    rpc.upload(
+        nodes.address(node), operation, request, body, nodes.isUp(node) ? IDLE : IDLE_IF_DOWN);
+  }
+
+  /** The way of one file or bundle to its nodes. */
   private final class Save {
-    private final String name;
-    private final byte[] content;
+    private final Consumer<String> sender;
     private final int size;
-    private final byte[] checksums;
     private final String start;
     private final int ring;
-    private final Operation<StoreOperations.Put, Rpc.Nothing> operation;
+    private final List<String> first;
+    private final HedgeDelay hedges;
     private final DurabilityPolicy policy = nodes.policy();
     private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
     private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
@@ -103,22 +133,28 @@ final class ReplicaWriter {
     /** The nodes that have the file or are expected to have it soon. */
     private final List<String> chosen = new ArrayList<>();
 
-    Save(String name, byte[] content, int size, String start, int ring, boolean spreading) {
-      this.name = name;
-      this.content = content;
+    Save(
+        Consumer<String> sender,
+        int size,
+        Spreader.Choice set,
+        List<String> first,
+        HedgeDelay hedges) {
+      this.sender = sender;
       this.size = size;
-      this.checksums = new FileFormat(name, size).checksums(content);
-      this.start = start;
-      this.ring = ring;
-      this.operation = spreading ? StoreOperations.PUT.viaRelays() : StoreOperations.PUT;
+      this.start = set.start();
+      this.ring = set.ring();
+      this.first = first;
+      this.hedges = hedges;
     }
 
-    List<String> run() {
+    /** A node that is silent for so many nanoseconds is left, whatever the ration of hedges. */
+    List<String> run(long longest) {
       long begun = System.nanoTime();
       long early = hedges.early(size);
-      long late = HedgeDelay.late(size);
+      long late = longest;
       long quietSince = begun;
       try {
+        first.forEach(this::add);
         while (!policy.isDurable(stored)) {
           addTargets();
           if (tried.size() == stored.size() + problems.size()) {
@@ -168,9 +204,13 @@ final class ReplicaWriter {
         if (node == null) {
           return;
         }
-        chosen.add(node);
-        tried.put(node, outcomes.submit(() -> send(node)));
+        add(node);
       }
+    }
+
+    private void add(String node) {
+      chosen.add(node);
+      tried.put(node, outcomes.submit(() -> send(node)));
     }
 
     private boolean hasTrustedSpare() {
@@ -213,15 +253,7 @@ final class ReplicaWriter {
     private Outcome send(String node) {
       long begun = System.nanoTime();
       try {
-        if (node.equals(nodes.self())) {
-          InputStream bytes = new ByteArrayInputStream(content, 0, size);
-          disk.write(name, size, checksums, bytes);
-        } else {
-          ByteBuffer body = ByteBuffer.wrap(content, 0, size);
-          Duration idle = nodes.isUp(node) ? IDLE : IDLE_IF_DOWN;
-          StoreOperations.Put put = new StoreOperations.Put(node, name, size, checksums);
-          rpc.upload(nodes.address(node), operation, put, body, idle);
-        }
+        sender.accept(node);
         return new Outcome(node, null, System.nanoTime() - begun);
       } catch (Failure e) {
         return new Outcome(node, e, 0);

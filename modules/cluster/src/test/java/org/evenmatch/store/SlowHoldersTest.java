@@ -5,11 +5,13 @@ import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,7 +34,8 @@ class SlowHoldersTest {
       assertThat(store.absent()).as("nobody has waited for a verdict").isEmpty();
 
       fixture.paused.add(file.holders().getLast());
-      assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).containsExactly(file);
+      assertThat(store.endangered(List.of(file.name()), List.of(), List.of()))
+          .containsExactly(file);
     }
   }
 
@@ -47,6 +50,26 @@ class SlowHoldersTest {
 
       assertThat(restored.holders()).hasSize(3).doesNotContain(late);
       assertThat(fixture.goodCopies(file)).containsAll(restored.holders());
+    }
+  }
+
+  @Test
+  void aBundleGoesWholeToAnotherNodeIfAHolderIsLate() {
+    try (StoreFixture fixture = new StoreFixture(root, 9, false)) {
+      LeaderFiles.Drafts drafts = fixture.store("n0").drafts("job");
+      Map<FileRef, byte[]> contents = new HashMap<>();
+      IntStream.range(1, 20).forEach(size -> contents.put(drafts.name(size), bytes(size)));
+      String late = contents.keySet().iterator().next().holders().getLast();
+      fixture.hung.add(late);
+
+      assertThat(drafts.save(contents))
+          .hasSize(19)
+          .allSatisfy(
+              file -> {
+                assertThat(file.holders()).hasSizeGreaterThan(2).doesNotContain(late);
+                assertThat(fixture.goodCopies(file)).containsAll(file.holders());
+              });
+      assertThat(fixture.calls).allMatch(call -> call.endsWith("putAll"));
     }
   }
 
