@@ -47,9 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
 public final class FileStore implements LeaderFiles, AutoCloseable {
-  /** A check bypasses the page cache, so nothing reads ahead for it. */
-  private static final int CHECKS_AT_ONCE = 4;
-
   private static final Duration ROLL_CHECK = Duration.ofMillis(200);
 
   private final ExecutorService threads =
@@ -87,7 +84,8 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
     cluster.whileLeading(
         "replication-monitor",
         term ->
-            new ReplicationMonitor(cluster, nodes, rpc, enforcer::underWay, this::absent, awaited)
+            new ReplicationMonitor(
+                    cluster, nodes, rpc, enforcer::underWay, this::absent, awaited)
                 .run(term));
     cluster.whileLeading("roll-calls", this::callRolls);
   }
@@ -402,15 +400,8 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   private StoreOperations.Findings inspect(StoreOperations.Inspect request) {
     checkAddressee(request.node());
     Map<Condition, List<String>> found =
-        Parallel.map(
-                request.names(),
-                request.thorough() ? CHECKS_AT_ONCE : 1,
-                name -> Map.entry(request.thorough() ? disk.check(name) : disk.glance(name), name))
-            .stream()
-            .collect(
-                Collectors.groupingBy(
-                    Map.Entry::getKey,
-                    Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        request.names().stream()
+            .collect(Collectors.groupingBy(request.thorough() ? disk::check : disk::glance));
     found.remove(Condition.INTACT);
     found.values().forEach(names -> names.forEach(maintenance::suspect));
     if (found.isEmpty()) {

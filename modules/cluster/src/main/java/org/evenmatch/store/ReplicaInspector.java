@@ -2,7 +2,6 @@ package org.evenmatch.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,24 +65,13 @@ final class ReplicaInspector {
 
   /** Has one holder of each file verify its copy, and returns the files for which that fails. */
   List<FileRef> unverifiedByOne(List<FileRef> files) {
-    Map<String, Long> bytes = new HashMap<>();
-    return inspect(
-            files.stream()
-                .sorted(Comparator.comparingInt(FileRef::size).reversed())
-                .map(file -> withOneHolder(file, bytes))
-                .toList(),
-            true)
-        .unverified(files);
+    return inspect(files.stream().map(this::withOneHolder).toList(), true).unverified(files);
   }
 
-  /** Picks the holder that has the fewest bytes to read so far, and adds the file to those. */
-  private FileRef withOneHolder(FileRef file, Map<String, Long> bytes) {
-    Optional<String> best =
-        file.holders().stream()
-            .filter(nodes::isTrusted)
-            .min(Comparator.comparingLong(node -> bytes.getOrDefault(node, 0L)));
-    best.ifPresent(node -> bytes.merge(node, StoreOperations.weight(file), Long::sum));
-    return file.heldBy(best.stream().toList());
+  private FileRef withOneHolder(FileRef file) {
+    List<String> fit = file.holders().stream().filter(nodes::isTrusted).toList();
+    return file.heldBy(
+        fit.isEmpty() ? fit : List.of(fit.get(Math.floorMod(file.name().hashCode(), fit.size()))));
   }
 
   /** The holders that say that they have all the files that they are asked for. */
