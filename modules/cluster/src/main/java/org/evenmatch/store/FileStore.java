@@ -84,8 +84,7 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
     cluster.whileLeading(
         "replication-monitor",
         term ->
-            new ReplicationMonitor(
-                    cluster, nodes, rpc, enforcer::underWay, this::absent, awaited)
+            new ReplicationMonitor(cluster, nodes, rpc, enforcer::underWay, this::absent, awaited)
                 .run(term));
     cluster.whileLeading("roll-calls", this::callRolls);
   }

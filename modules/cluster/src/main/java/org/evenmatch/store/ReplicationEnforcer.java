@@ -41,6 +41,11 @@ final class ReplicationEnforcer {
   /** If more than one in so many holders are late, the cause is load, which copies would add to. */
   private static final int HOLDERS_PER_LATE_ONE = 10;
 
+  /**
+   * Just before its call fails, which would not tell a silent holder from one that lacks a file.
+   */
+  private static final Duration LATEST = ReplicaInspector.GLANCE.minusMillis(100);
+
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration DELEGATE_LIMIT = Duration.ofSeconds(10);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(20);
@@ -122,9 +127,7 @@ final class ReplicationEnforcer {
         (node, answer) -> {
           Duration limit =
               Collections.min(
-                  List.of(
-                      ReplicaInspector.GLANCE,
-                      least.plus(copying(byHolder.getOrDefault(node, List.of())))));
+                  List.of(LATEST, least.plus(copying(byHolder.getOrDefault(node, List.of())))));
           while (!answer.isDone() && !Threads.passed(limit, start) && nodes.isUp(node)) {
             Threads.await(answer, POLL);
             StoreNodes.checkInterrupt();
@@ -218,7 +221,8 @@ final class ReplicationEnforcer {
       String first = file.holders().isEmpty() ? nodes.self() : file.holders().getFirst();
       byFirstHolder.computeIfAbsent(first, _ -> new ArrayList<>()).add(file);
     }
-    if (holders.size() <= RollCaller.DIRECT_NODES) {
+    // A delegate would wait for the late ones again.
+    if (holders.size() <= RollCaller.DIRECT_NODES || !late.isEmpty()) {
       return restoreHere(files, late);
     }
     List<List<FileRef>> shares =

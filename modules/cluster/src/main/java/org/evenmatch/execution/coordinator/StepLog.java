@@ -244,7 +244,12 @@ final class StepLog implements AutoCloseable {
   /** Those of the inherited files, and of the input that readers need too, that lack copies. */
   List<FileRef> endangered(Flow.Commit commit) {
     return leader.files.endangered(
-        inherited(commit), List.of(key.id()), deferred ? List.of(round) : List.of());
+        inherited(commit), List.of(key.id()), List.of(deferred ? round : commitsRoll()));
+  }
+
+  /** A logged run may have lasted long, so only calls since its commit began count for it. */
+  private String commitsRoll() {
+    return key.id() + " commit";
   }
 
   /**
@@ -257,8 +262,15 @@ final class StepLog implements AutoCloseable {
     FutureTask<List<FileRef>> saving = new FutureTask<>(() -> files.saveOrRestore(own(commit)));
     Thread.startVirtualThread(saving);
     try {
-      boolean isSafe = leader.files.unverified(unread).isEmpty() && endangered(commit).isEmpty();
-      return Optional.of(Waits.result(saving)).filter(_ -> isSafe);
+      boolean isRead = leader.files.unverified(unread).isEmpty();
+      if (!deferred) {
+        leader.files.callRoll(commitsRoll());
+      }
+      boolean isSafe = isRead && endangered(commit).isEmpty();
+      // A slow node may answer the roll while it confirms the new files.
+      boolean mayChange = isRead && !saving.isDone();
+      return Optional.of(Waits.result(saving))
+          .filter(_ -> isSafe || (mayChange && endangered(commit).isEmpty()));
     } finally {
       saving.cancel(true);
     }
