@@ -34,7 +34,7 @@ Two more changes rest on arithmetic alone. Among 1,000 members only the first 16
 Now the first 80 do at any size, as at 200. In a full job that about doubles the leader's packets, which [cost a twentieth of a core](gateways.md#measured).
 
 A commit used the latest roll call of the storage nodes. As rounds overlap, that was often the next round's, which among 1,000 nodes pauses up to 0.3 s and then waits for the slowest.
-It now takes the last one that has ended, if that began within its own round and the last 2 s (`Attendance`).
+It now takes the last one that has ended, if that began within its own round and the last 2 s (`Attendance`). Later, answers came to [count node by node](commits-that-wait-for-little.md).
 
 ## Wrong guesses
 
