@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
@@ -56,6 +57,9 @@ public final class Coordinator {
 
   /** How long a small run may go without logging its steps. */
   final Supplier<Duration> unlogged;
+
+  /** The planned work of the stages that run in this process now. */
+  final LongAdder nanosInProcess = new LongAdder();
 
   final Dispatcher dispatcher = new Dispatcher();
   private final Map<String, FlowFactory> flows;

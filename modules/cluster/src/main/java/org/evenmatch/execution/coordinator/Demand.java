@@ -19,9 +19,6 @@ record Demand(double nanos, long comparisons) {
   private static final double MOST_NANOS_PER_THREAD = 100e6;
   private static final double COST_OF_A_THREAD = 2.5e6;
 
-  /** Other nodes cost calls and synced files, so the leader's threads first take this much each. */
-  private static final double NANOS_PER_OWN_THREAD = 100e6;
-
   /**
    * A run that leaves the leader's process gets so many at least, so that it seldom widens twice.
    */
@@ -39,11 +36,16 @@ record Demand(double nanos, long comparisons) {
     return Math.ceil(nanos / Math.clamp(each, LEAST_NANOS_PER_THREAD, MOST_NANOS_PER_THREAD));
   }
 
-  /** The leader alone, with some of its threads, or else the first of all workers. */
-  List<FlowContext.Worker> workers(FlowContext.Worker leader, List<FlowContext.Worker> all) {
+  /**
+   * The leader alone, with some of its threads, or else the first of all workers.
+   *
+   * @param nanosPerOwnThread see {@link LeadersShare#nanosPerThread}
+   */
+  List<FlowContext.Worker> workers(
+      FlowContext.Worker leader, double nanosPerOwnThread, List<FlowContext.Worker> all) {
     long count = Math.ceilDiv(comparisons, COMPARISONS_PER_WORKER);
     double threads = threads();
-    if (count <= 1 && nanos <= NANOS_PER_OWN_THREAD * leader.threads()) {
+    if (count <= 1 && nanos <= nanosPerOwnThread * leader.threads()) {
       return List.of(
           new FlowContext.Worker(
               leader.id(),

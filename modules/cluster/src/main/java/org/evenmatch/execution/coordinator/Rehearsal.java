@@ -53,7 +53,7 @@ final class Rehearsal implements FlowContext, AutoCloseable {
     this.self = new Worker(member.id(), member.name(), 1, budget.quota(MemoryUse.TASK).share());
     this.files = new HeapFiles(store, budget.open(MemoryUse.UNSAVED));
     this.inProcess = inProcess;
-    this.here = inProcess.open(key, files);
+    this.here = inProcess.open(key, files, false);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class RunDriver {
   private volatile boolean mayFallBack;
   private Demand demand = Demand.NONE;
   private boolean needsLog;
+  private volatile boolean upkeep;
   private volatile boolean caughtUp;
   private volatile boolean stopped;
 
@@ -69,6 +70,11 @@ final class RunDriver {
   /** Whether the flow has been replayed as far as the log reaches. */
   boolean caughtUp() {
     return caughtUp;
+  }
+
+  /** Whether nobody waits for the run. */
+  boolean isUpkeep() {
+    return upkeep;
   }
 
   Assignments.Source locate(Input input) {
@@ -157,6 +163,7 @@ final class RunDriver {
             .flatMap(asked::fallback)
             .orElse(asked);
     mayFallBack = flow.fallback("").isPresent();
+    upkeep = leader.leadership.read(state -> OwnJobs.isUpkeep(state, state.runs().get(id).info()));
     boolean small = !needsLog && flow.startsSmall() && leader.workerSet().shortage() == null;
     StepLog opened = StepLog.open(leader, this, id, small);
     steps = opened;
@@ -202,7 +209,7 @@ final class RunDriver {
               }
               return scheduler.open(opened.key);
             });
-    if (leader.leadership.read(state -> OwnJobs.isUpkeep(state, state.runs().get(id).info()))) {
+    if (upkeep) {
       leader.dispatcher.change(_ -> schedule.giveWay());
     }
     DurableFlowContext current =

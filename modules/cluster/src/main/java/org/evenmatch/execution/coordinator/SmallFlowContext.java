@@ -1,5 +1,7 @@
 package org.evenmatch.execution.coordinator;
 
+import static org.evenmatch.execution.coordinator.LeadersShare.HEAVY_NANOS;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,25 +15,20 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
-import org.evenmatch.execution.worker.InProcessTasks;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.WorkerCounters;
-import org.evenmatch.schedule.AttemptResult;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Input;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
@@ -56,12 +53,6 @@ final class SmallFlowContext implements FlowContext {
     }
   }
 
-  /** A stage of this planned cost is done here sooner than workers could be asked. */
-  private static final double LIGHT_NANOS = 10e6;
-
-  /** Beyond this much of one stage for a thread, starting again with more threads pays. */
-  private static final double HEAVY_NANOS = 200e6;
-
   /** A flow that starts again gets workers for so many times the work that it is known to have. */
   private static final int GROWTH = 4;
 
@@ -70,7 +61,7 @@ final class SmallFlowContext implements FlowContext {
   private final Coordinator leader;
   private final RunDriver driver;
   private final StepLog steps;
-  private final InProcessTasks.Play here;
+  private final LocalStages here;
   private final Cluster.Peer self;
   private final Map<String, Integer> sizes = new HashMap<>();
   private final Set<String> scorers = new HashSet<>();
@@ -93,7 +84,7 @@ final class SmallFlowContext implements FlowContext {
     this.steps = steps;
     this.demand = demand;
     this.self = leader.cluster.self();
-    this.here = leader.inProcess.open(steps.key, steps.files);
+    this.here = new LocalStages(leader, driver, steps);
   }
 
   /** Plays a flow up to its commit. */
@@ -101,6 +92,7 @@ final class SmallFlowContext implements FlowContext {
     try (here) {
       driver.reachedLogEnd();
       Flow.Commit commit = flow.run(this);
+      here.settleAll();
       count();
       if (spread != null || !commitAtOnce(commit)) {
         spread().commit(commit);
@@ -164,7 +156,7 @@ final class SmallFlowContext implements FlowContext {
   private List<Worker> workersFor(Demand work) {
     WorkerSet all = leader.workerSet();
     Member member = self.member();
-    // A leader that is spared from tasks lends one thread.
+    LeadersShare share = share();
     Worker own =
         all.workers().stream()
             .filter(worker -> worker.id().equals(member.id()))
@@ -173,9 +165,18 @@ final class SmallFlowContext implements FlowContext {
                 () -> {
                   long memory = leader.budget.quota(MemoryUse.TASK).share();
                   return new Worker(
-                      member.id(), member.name(), 1, Math.min(memory, all.taskMemory()));
+                      member.id(), member.name(), Math.max(1, share.threads()), Math.min(memory, all.taskMemory()));
                 });
-    return work.workers(own, all.workers());
+    return work.workers(own, share.nanosPerThread(), all.workers());
+  }
+
+  private LeadersShare share() {
+    WorkerSet all = leader.workerSet();
+    Member member = self.member();
+    boolean computes = all.workers().stream().anyMatch(worker -> worker.id().equals(member.id()));
+    return driver.isUpkeep()
+        ? LeadersShare.LEAST
+        : LeadersShare.of(member.threads(), computes, all.nodes().size());
   }
 
   @Override
@@ -191,6 +192,7 @@ final class SmallFlowContext implements FlowContext {
 
   @Override
   public void useAllWorkers() {
+    here.settleAll();
     if (steps.isDeferred()) {
       count();
       spread().logSteps();
@@ -245,19 +247,41 @@ final class SmallFlowContext implements FlowContext {
       requireWorkers(tasks.stream().mapToLong(task -> Math.max(0, task.comparisons())).sum());
       if (steps.isOverdue()) {
         useAllWorkers();
-      } else if (belongsHere(tasks, cost) && runHere(name, tasks)) {
-        tell(flow -> scheduling.apply(flow).await());
-        return new Done<>(
-            name,
-            tasks.size(),
-            steps.accepted(name).stream()
-                .map(
-                    it ->
-                        new Stage.Accepted<>(
-                            Wire.decode(it.summary(), summary), it.files(), it.worker()))
-                .toList());
+      } else if (belongsHere(tasks, cost)) {
+        return here.start(
+            name, tasks, outcome -> settled(name, summary, tasks, scheduling, outcome));
       }
     }
+    return sendOut(tasks, scheduling);
+  }
+
+  /** If a task has failed or has taken too long, the scheduler knows what to do. */
+  private <S> Stage<S> settled(
+      String name,
+      Class<S> summary,
+      List<Task<S>> tasks,
+      Function<FlowContext, Stage<S>> scheduling,
+      LocalStages.Outcome outcome) {
+    if (outcome == LocalStages.Outcome.LATE && steps.isDeferred()) {
+      widen(Demand.ALL, _ -> true);
+    }
+    if (outcome != LocalStages.Outcome.ACCEPTED) {
+      return sendOut(tasks, scheduling);
+    }
+    tell(flow -> scheduling.apply(flow).await());
+    return new Done<>(
+        name,
+        tasks.size(),
+        steps.accepted(name).stream()
+            .map(
+                it ->
+                    new Stage.Accepted<>(
+                        Wire.decode(it.summary(), summary), it.files(), it.worker()))
+            .toList());
+  }
+
+  private <S> Stage<S> sendOut(List<Task<S>> tasks, Function<FlowContext, Stage<S>> scheduling) {
+    LocalStages.inputsOf(tasks).forEach(here::settle);
     steps.files.saveAll();
     List<Worker> used = workersFor(demand);
     if (steps.isDeferred() && used.size() > 1) {
@@ -307,51 +331,14 @@ final class SmallFlowContext implements FlowContext {
         cost <= HEAVY_NANOS * self.member().threads()
             && tasks.stream().allMatch(task -> task.worker().equals(self.member().id()));
     boolean isLight =
-        cost <= LIGHT_NANOS && tasks.stream().allMatch(task -> task.comparisons() == 0);
+        tasks.stream().allMatch(task -> task.comparisons() == 0)
+            && share().isSooner(tasks, threads(workersFor(demand)), leader.nanosInProcess.sum());
     return (isOwn || isLight)
-        && tasks.stream()
-            .flatMap(task -> task.inputs().stream().map(Input::stage))
-            .distinct()
-            .allMatch(stage -> Objects.equals(sizes.get(stage), steps.accepted(stage).size()));
-  }
-
-  /** False if a task has failed or takes too long. The scheduler knows what to do then. */
-  private boolean runHere(String name, List<? extends Task<?>> tasks) {
-    driver.stats.note(RunEvent.Type.STAGE_STARTED, name);
-    List<AttemptResult> results =
-        here.run(
-                IntStream.range(0, tasks.size())
-                    .mapToObj(i -> here.assignment(name, i, tasks.get(i), this::makers))
-                    .toList(),
-                leader.unlogged.get())
-            .orElse(null);
-    if (results == null) {
-      widen(Demand.ALL, _ -> true);
-      return false;
-    }
-    List<AcceptedAttempt> attempts = new ArrayList<>();
-    for (AttemptResult result : results) {
-      if (!(result instanceof AttemptResult.Done done)) {
-        return false;
-      }
-      attempts.add(
-          new AcceptedAttempt(
-              name,
-              attempts.size(),
-              self.member().id(),
-              self.boot(),
-              done.summary(),
-              done.digest(),
-              done.files()));
-    }
-    driver.stats.note(RunEvent.Type.STAGE_ENDED, name);
-    return steps.defer(attempts);
-  }
-
-  private List<String> makers(Input input) {
-    return steps.accepted(input.stage()).subList(input.firstTask(), input.endTask()).stream()
-        .map(AcceptedAttempt::worker)
-        .toList();
+        && LocalStages.inputsOf(tasks).stream()
+            .allMatch(
+                stage ->
+                    here.isPending(stage)
+                        || Objects.equals(sizes.get(stage), steps.accepted(stage).size()));
   }
 
   @Override
@@ -359,12 +346,14 @@ final class SmallFlowContext implements FlowContext {
     if (steps.isDeferred()) {
       requireWorkers(LongStream.of(counts).sum());
     }
+    here.settle(stage.name());
     tell(flow -> flow.counted(stage, counts));
   }
 
   @Override
   public void release(Stage<?> stage) {
-    tell(flow -> flow.release(stage));
+    // The scheduler does not know yet which pending stages read it.
+    here.whenSettled(() -> tell(flow -> flow.release(stage)));
   }
 
   @Override

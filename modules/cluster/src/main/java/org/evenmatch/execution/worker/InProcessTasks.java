@@ -47,19 +47,22 @@ public final class InProcessTasks {
     return node.cache();
   }
 
-  public Play open(RunKey run, RunFiles files) {
-    return new Play(run, files);
+  /** The tasks of an {@code urgent} run compute before those of others. */
+  public Play open(RunKey run, RunFiles files, boolean urgent) {
+    return new Play(run, files, new Priority(urgent, 0));
   }
 
   /** The tasks of one try of a run. Their partitions last until it is closed. */
   public final class Play implements AutoCloseable {
     private final RunKey run;
+    private final Priority priority;
     private final WorkerResources resources;
     private final WorkMeter meter = meters.get();
     private volatile boolean closed;
 
-    private Play(RunKey run, RunFiles files) {
+    private Play(RunKey run, RunFiles files, Priority priority) {
       this.run = run;
+      this.priority = priority;
       this.resources =
           new WorkerResources(
               node.cluster(),
@@ -85,7 +88,7 @@ public final class InProcessTasks {
           task.inputs().stream()
               .map(it -> new Assignments.Source(it, 0, PartitionLocations.of(makers.apply(it))))
               .toList(),
-          new Priority(true, 0));
+          priority);
     }
 
     /** Gives the tasks a decision, so that they do not ask the leader for it. */

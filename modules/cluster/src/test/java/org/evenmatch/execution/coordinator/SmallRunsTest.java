@@ -253,6 +253,23 @@ class SmallRunsTest {
   }
 
   @Test
+  void stagesInTheLeadersProcessLetTheFlowGoOn() {
+    ShuffleFlow flow = ShuffleFlow.of(6, 500, (stage, _) -> holdUp(stage.equals("sum")));
+    String id =
+        submit(
+            context -> {
+              String worker = context.workers().getFirst().id();
+              Work<Long> work = new ShuffleFlow.Sum(flow.hook(), List.of());
+              context.submit("held", Long.class, List.of(new Task<>(work, List.of(), worker, 0, 1)));
+              opened.countDown();
+              return flow.run(context);
+            });
+
+    assertCommits(id, flow);
+    assertThat(reached.getCount()).isZero();
+  }
+
+  @Test
   void badInputEndsTheRun() {
     ShuffleFlow flow =
         ShuffleFlow.of(
