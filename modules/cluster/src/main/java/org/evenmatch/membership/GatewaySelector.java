@@ -65,15 +65,19 @@ public final class GatewaySelector {
    */
   public static List<String> of(String id, List<Peer> peers) {
     List<Peer> all = among(peers);
-    int first = Integer.getInteger(COUNT) != null ? 0 : DIRECT;
-    boolean direct =
-        Stream.concat(
-                peers.stream().limit(first),
-                peers.stream().filter(p -> p.voter() || all.contains(p)))
-            .anyMatch(p -> p.member().id().equals(id));
-    return direct
+    return callingDirectly(peers, all).anyMatch(p -> p.member().id().equals(id))
         ? List.of()
         : first(CHOICES, all, id).stream().map(peer -> peer.member().address()).toList();
+  }
+
+  /** The members that call the leader directly, given the gateways. */
+  public static Stream<Peer> callingDirectly(List<Peer> peers, List<Peer> gateways) {
+    int first = Integer.getInteger(COUNT) != null ? 0 : DIRECT;
+    return gateways.isEmpty()
+        ? peers.stream()
+        : Stream.concat(
+            peers.stream().limit(first),
+            peers.stream().filter(p -> p.voter() || gateways.contains(p)));
   }
 
   /** Chooses by hash, so that one member's coming or going changes little. */

@@ -15,6 +15,8 @@ final class Attempt {
   /** The time that it spends on fetching what its planned worker had at hand. */
   final double moveNanos;
 
+  final long heldAt;
+
   Priority priority;
   WorkerReport.Step step = WorkerReport.Step.WAITING;
 
@@ -24,7 +26,8 @@ final class Attempt {
   /** Null once the worker has shown that it has the attempt. */
   Assignments.@Nullable Assignment unconfirmed;
 
-  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority) {
+  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority, long now) {
+    this.heldAt = now;
     this.id = id;
     this.run = run;
     this.task = task;

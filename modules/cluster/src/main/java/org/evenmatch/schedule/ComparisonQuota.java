@@ -78,6 +78,23 @@ final class ComparisonQuota {
             && thief.gained + more <= mean() * GAIN_LIMIT;
   }
 
+  /**
+   * Whether a task may also run on a second worker, whichever ends first and however far the other
+   * gets. If that worker has no pairs so far, it lowers the mean.
+   */
+  boolean allowsRepeat(WorkerQueue helper, TaskState task) {
+    if (task.counted && task.comparisons == 0) {
+      return true;
+    }
+    long most = helper.charged + task.comparisons;
+    int used = 1;
+    for (WorkerQueue queue : workers) {
+      most = Math.max(most, queue.charged);
+      used += queue.charged > 0 && !queue.equals(helper) ? 1 : 0;
+    }
+    return uncounted == 0 && (double) most * used <= FAILURE_LIMIT * comparisons;
+  }
+
   boolean exceeded(WorkerQueue queue) {
     return !fits(queue, 0, disturbed ? FAILURE_LIMIT : UNEQUAL_LIMIT);
   }

@@ -27,8 +27,10 @@ public final class RunSchedule {
   /** Tables of more tasks than this are not repeated in every assignment. */
   private static final int INLINE_TASKS = 256;
 
-  final WorkerQueues queues;
+  private static final long SERVING_NANOS = 60_000_000_000L;
 
+  final WorkerQueues queues;
+  final LateTasks late;
   final FairShare share;
   private final Scheduler scheduler;
   private final RunKey key;
@@ -54,6 +56,7 @@ public final class RunSchedule {
     this.share = new FairShare(scheduler);
     this.stall = new DiskStall(scheduler, this);
     this.queues = new WorkerQueues(scheduler, this);
+    this.late = new LateTasks(scheduler, this);
     this.lineage = new Lineage(queues::place);
   }
 
@@ -82,6 +85,14 @@ public final class RunSchedule {
   /** Gives tasks only to these workers, whose shares then stay even. An empty set means all. */
   public void confine(Set<String> workers) {
     queues.confine(workers);
+    if (!share.givesWay) {
+      late.watch(workers, scheduler.clock);
+      if (2 * workers.size() < scheduler.workers.usable()) {
+        scheduler.workers.all().stream()
+            .filter(worker -> workers.contains(worker.id))
+            .forEach(worker -> worker.servesRoundsUntil = scheduler.clock + SERVING_NANOS);
+      }
+    }
   }
 
   /** Planned cost per nanosecond, for each worker that has finished a task. */
@@ -306,12 +317,17 @@ public final class RunSchedule {
           && stage.readers.stream().allMatch(reader -> reader.released || !reader.hasPartitions)) {
         stage.dropped = true;
         for (TaskState task : stage.tasks) {
-          task.holder = null;
-          lineage.changed(task);
+          forgetOutput(task);
         }
         scheduler.runsChanged();
       }
     }
+  }
+
+  /** Has a task's partitions made again if they are needed. */
+  void forgetOutput(TaskState task) {
+    task.holder = null;
+    lineage.changed(task);
   }
 
   private void succeeded(TaskState task, WorkerState worker, AttemptResult.Done done) {
@@ -442,8 +458,7 @@ public final class RunSchedule {
     for (TaskRange input : task.inputs) {
       for (TaskState producer : input.producers) {
         if (source.equals(producer.holder)) {
-          producer.holder = null;
-          lineage.changed(producer);
+          forgetOutput(producer);
         }
       }
     }

@@ -66,6 +66,7 @@ public final class Scheduler {
 
   final Listener listener;
   final WorkerTable workers = new WorkerTable(this);
+  public final Roster roster = new Roster(workers);
   private final Map<String, RunSchedule> runs = new LinkedHashMap<>();
 
   /** Workers that may be able to start something, and those that found nothing when last tried. */
@@ -77,7 +78,7 @@ public final class Scheduler {
   private long nextAttempt;
 
   /** The time of the last tick or dispatch, which answers follow at once. */
-  private long clock;
+  long clock;
 
   /** Attempts are numbered from {@code firstAttempt}, which is random so that terms differ. */
   public Scheduler(long firstAttempt, Listener listener) {
@@ -204,6 +205,11 @@ public final class Scheduler {
     return worker.held.isEmpty();
   }
 
+  /** Whether the worker's held call should be answered now, so that its silence would show. */
+  public boolean wantsSignOf(String id) {
+    return workers.get(id).signWanted;
+  }
+
   public Assignments assignments(WorkerReport report, long pauseMillis) {
     List<Long> keep = new ArrayList<>();
     List<Assignments.Assignment> start = new ArrayList<>();
@@ -239,6 +245,7 @@ public final class Scheduler {
     workers.noticeSilence(now);
     for (RunSchedule run : runs.values()) {
       run.queues.tick(now);
+      run.late.tick(now);
       run.dropUnneeded();
     }
     if (!runs.isEmpty()) {
@@ -309,13 +316,16 @@ public final class Scheduler {
   void workerChanged(WorkerState worker, boolean gone) {
     runs.values().forEach(run -> run.workerChanged(worker));
     while (gone && !worker.held.isEmpty()) {
-      Attempt attempt = worker.held.getFirst();
-      // It may be alive, and score these pairs all the same.
-      attempt.run.queues.of(worker).charged += attempt.task.comparisons;
-      takeBack(attempt);
-      attempt.run.queues.place(attempt.task);
+      abandon(worker.held.getFirst());
     }
     due.add(worker);
+  }
+
+  /** Places a task again whose worker is away. That may be alive, and score its pairs anyway. */
+  void abandon(Attempt attempt) {
+    attempt.run.queues.of(attempt.worker).charged += attempt.task.comparisons;
+    takeBack(attempt);
+    attempt.run.queues.place(attempt.task);
   }
 
   /**
@@ -387,17 +397,16 @@ public final class Scheduler {
     for (RunSchedule run : order) {
       WorkerQueue thief = run.queues.of(worker);
       WorkStealer.Offer offer = search.apply(run.queues, thief);
-      if (offer != null && fits.test(run, offer.task())) {
+      if (offer != null && worker.mayHelp(run, now) && fits.test(run, offer.task())) {
         run.queues.take(offer, thief);
         assign(run, offer.task(), worker, now);
-
         return true;
       }
     }
     return false;
   }
 
-  private void assign(RunSchedule run, TaskState task, WorkerState worker, long now) {
+  void assign(RunSchedule run, TaskState task, WorkerState worker, long now) {
     Attempt attempt = hold(nextAttempt++, run, task, worker, now);
     attempt.unconfirmed = run.assignment(attempt);
     listener.assignmentsChanged(worker.id);
@@ -444,7 +453,7 @@ public final class Scheduler {
     }
     // Readers wait for a task that is made again.
     Priority priority = task.result != null ? Priority.FIRST : run.share.priority();
-    Attempt attempt = new Attempt(id, run, task, worker, priority);
+    Attempt attempt = new Attempt(id, run, task, worker, priority, now);
     attempt.step = task.ready() ? WorkerReport.Step.WAITING : WorkerReport.Step.FETCHED;
     run.share.handedOut(task.cost);
     worker.hold(attempt);
@@ -474,6 +483,7 @@ public final class Scheduler {
         double nanos = attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
         queue.doneNanos += nanos;
         queue.pace.finished(attempt.task, nanos);
+        attempt.run.late.finished(attempt, now);
       }
       takeBack(attempt);
       attempt.run.ended(attempt.task, attempt.worker, result, now);

@@ -59,6 +59,17 @@ final class WorkerState {
   /** Whether it has lost an attempt since its last message, perhaps because it is paused. */
   boolean relieved;
 
+  /** Whether a run waits for it, so that its held call should be answered to see if it lives. */
+  boolean signWanted;
+
+  /** The logarithm of its usual time over its peers', and its last turn among the slow ones. */
+  double lag;
+
+  long demotion;
+
+  /** Until then it counts as one of the few on which the rounds of a large cluster run. */
+  long servesRoundsUntil = Long.MIN_VALUE;
+
   WorkerState(String id, int number, ThroughputEstimator allThreads) {
     this.id = id;
     this.number = number;
@@ -79,6 +90,7 @@ final class WorkerState {
     worstDelay = Math.max(pastDelay(now), overdue(now));
     heardAt = now;
     awaited = false;
+    signWanted = false;
   }
 
   double pastDelay(long now) {
@@ -108,6 +120,11 @@ final class WorkerState {
     return !run.share.givesWay
         || held.stream().filter(attempt -> attempt.run.share.givesWay).count()
             < Math.max(1, threads / 2);
+  }
+
+  /** Upkeep has workers enough without those of the rounds. */
+  boolean mayHelp(RunSchedule run, long now) {
+    return !run.share.givesWay || now >= servesRoundsUntil;
   }
 
   boolean idle() {

@@ -129,6 +129,11 @@ public final class TestNodes implements AutoCloseable {
     cluster.setUp(id, false);
   }
 
+  /** Cuts a node off, while it still counts as up. */
+  public void silence(String id) {
+    network.cutOff(id);
+  }
+
   /** Returns the input of the runs that play this flow. */
   public String register(Flow flow) {
     String key = "flow" + flows.size();

@@ -88,6 +88,7 @@ final class Dispatcher implements Scheduler.Listener {
             Poll poll = line.poll;
             if (poll != null
                 && (now - poll.until >= 0
+                    || scheduler.wantsSignOf(poll.report.worker())
                     || (unchangedTicks >= TICKS_TO_TELL
                         && line.told != runs
                         && concerns(line, poll)))) {

@@ -56,6 +56,7 @@ final class DurableFlowContext implements FlowContext {
   private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
   private final StepLog steps;
   private final LostFiles lost;
+  private final BooleanSupplier overdue;
   private final boolean mayFallBack;
 
   /** The most memory for which the flow may have cut a task. */
@@ -66,7 +67,9 @@ final class DurableFlowContext implements FlowContext {
       RunDriver driver,
       RunSchedule schedule,
       StepLog steps,
+      BooleanSupplier overdue,
       boolean mayFallBack) {
+    this.overdue = overdue;
     this.steps = steps;
     this.mayFallBack = mayFallBack;
     this.leader = leader;
@@ -95,7 +98,8 @@ final class DurableFlowContext implements FlowContext {
       WorkerSet workerSet = leader.workerSet();
       if (workerSet.shortage() == null) {
         cutFor = Math.max(cutFor, workerSet.taskMemory());
-        return workerSet.workers();
+        // Rounds take the first ones.
+        return driver.isUpkeep() ? workerSet.workers().reversed() : workerSet.workers();
       }
       driver.reachedLogEnd();
       leader.dispatcher.await(() -> leader.workerSet().shortage() == null, CHECK_PERIOD);
@@ -191,8 +195,7 @@ final class DurableFlowContext implements FlowContext {
   }
 
   /** Keeps other workers from helping, until the run has lasted so long that it logs its steps. */
-  void confine(List<Worker> workers) {
-    Set<String> ids = workers.stream().map(Worker::id).collect(Collectors.toSet());
+  void confine(Set<String> ids) {
     leader.dispatcher.change(
         _ -> {
           schedule.confine(ids);
@@ -205,7 +208,7 @@ final class DurableFlowContext implements FlowContext {
     if (!steps.isDeferred()) {
       return;
     }
-    confine(List.of());
+    confine(Set.of());
     steps.catchUp();
     driver.stats.setSmall(false);
     driver.stats.enrol(leader.workerSet());
@@ -331,7 +334,7 @@ final class DurableFlowContext implements FlowContext {
 
   /** Ends this replay if files are lost or tasks too large. The driver then rewinds the run. */
   private void checkFiles() {
-    if (steps.isOverdue()) {
+    if (overdue.getAsBoolean()) {
       logSteps();
     }
     if (steps.logged(Run::epoch) != key.epoch() || isCutTooLarge()) {

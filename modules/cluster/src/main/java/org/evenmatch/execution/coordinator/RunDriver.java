@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
@@ -175,7 +176,7 @@ final class RunDriver {
         new SmallFlowContext(leader, this, opened, demand).play(flow);
         return true;
       }
-      DurableFlowContext current = schedule(opened);
+      DurableFlowContext current = schedule(opened, () -> false);
       boolean begun = current.begin();
       if (begun) {
         current.commit(flow.run(current));
@@ -199,8 +200,12 @@ final class RunDriver {
     }
   }
 
-  /** Makes the run known to the scheduler, and so to the workers. */
-  DurableFlowContext schedule(StepLog opened) {
+  /**
+   * Makes the run known to the scheduler, and so to the workers.
+   *
+   * @param overdue whether it is time to log the steps that were deferred
+   */
+  DurableFlowContext schedule(StepLog opened, BooleanSupplier overdue) {
     RunSchedule schedule =
         leader.dispatcher.call(
             scheduler -> {
@@ -213,7 +218,7 @@ final class RunDriver {
       leader.dispatcher.change(_ -> schedule.giveWay());
     }
     DurableFlowContext current =
-        new DurableFlowContext(leader, this, schedule, opened, mayFallBack);
+        new DurableFlowContext(leader, this, schedule, opened, overdue, mayFallBack);
     context = current;
     committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule, opened));
     return current;

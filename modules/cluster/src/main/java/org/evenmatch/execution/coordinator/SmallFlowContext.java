@@ -2,6 +2,7 @@ package org.evenmatch.execution.coordinator;
 
 import static org.evenmatch.execution.coordinator.LeadersShare.HEAVY_NANOS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.task.Flow;
@@ -56,6 +58,12 @@ final class SmallFlowContext implements FlowContext {
   /** A flow that starts again gets workers for so many times the work that it is known to have. */
   private static final int GROWTH = 4;
 
+  /** So many workers beyond a run's own stand by for its late tasks. */
+  private static final int SPARES = 3;
+
+  /** A run whose planned work is soon done again goes so many times as long without the log. */
+  private static final int PATIENCE = 4;
+
   record Done<S>(String name, int size, List<Stage.Accepted<S>> await) implements Stage<S> {}
 
   private final Coordinator leader;
@@ -70,11 +78,17 @@ final class SmallFlowContext implements FlowContext {
   private final List<Consumer<FlowContext>> untold = new ArrayList<>();
 
   private volatile @Nullable DurableFlowContext spread;
-  private Demand demand;
+  private volatile Demand demand;
 
   /** The fewest workers that the flow has been offered. */
   private @Nullable List<Worker> narrowest;
 
+  /** The workers that it may use once it is spread. */
+  private final Set<String> confinedTo = new HashSet<>();
+
+  private final long startedAt = System.nanoTime();
+  private @Nullable WorkerSet rankedSet;
+  private List<Worker> ranked = List.of();
   private double plannedNanos;
   private long comparisons;
 
@@ -127,7 +141,7 @@ final class SmallFlowContext implements FlowContext {
 
   private synchronized DurableFlowContext spread() {
     if (spread == null) {
-      DurableFlowContext opened = driver.schedule(steps);
+      DurableFlowContext opened = driver.schedule(steps, this::isOverdue);
       spread = opened;
       var _ = opened.begin();
       untold.forEach(step -> step.accept(opened));
@@ -167,7 +181,31 @@ final class SmallFlowContext implements FlowContext {
                   return new Worker(
                       member.id(), member.name(), Math.max(1, share.threads()), Math.min(memory, all.taskMemory()));
                 });
-    return work.workers(own, share.nanosPerThread(), all.workers());
+    return work.workers(own, share.nanosPerThread(), ranked());
+  }
+
+  /** All workers, in the order in which this run takes them. Upkeep begins at the far end. */
+  @SuppressWarnings("ReferenceEquality") // The coordinator keeps one worker set until it changes.
+  private List<Worker> ranked() {
+    WorkerSet all = leader.workerSet();
+    if (all != rankedSet) {
+      rankedSet = all;
+      Dispatcher dispatcher = leader.dispatcher;
+      ranked =
+          driver.isUpkeep()
+              ? all.workers().reversed()
+              : all.startingWith(
+                  dispatcher.call(it -> it.roster.rank(all.nearest(), dispatcher.now())));
+    }
+    return ranked;
+  }
+
+  /** The log and all workers would make a light run that is late later still. */
+  private boolean isOverdue() {
+    Duration limit = leader.unlogged.get();
+    return steps.isOverdue()
+        && (demand.nanos() > limit.toNanos()
+            || Threads.passed(limit.multipliedBy(PATIENCE), startedAt));
   }
 
   private LeadersShare share() {
@@ -245,7 +283,7 @@ final class SmallFlowContext implements FlowContext {
           .map(Task::worker)
           .forEach(scorers::add);
       requireWorkers(tasks.stream().mapToLong(task -> Math.max(0, task.comparisons())).sum());
-      if (steps.isOverdue()) {
+      if (isOverdue()) {
         useAllWorkers();
       } else if (belongsHere(tasks, cost)) {
         return here.start(
@@ -285,7 +323,10 @@ final class SmallFlowContext implements FlowContext {
     steps.files.saveAll();
     List<Worker> used = workersFor(demand);
     if (steps.isDeferred() && used.size() > 1) {
-      spread().confine(used);
+      ranked().stream().limit(used.size() + SPARES).map(Worker::id).forEach(confinedTo::add);
+      // The ranks may have changed since the flow chose.
+      tasks.stream().map(Task::worker).forEach(confinedTo::add);
+      spread().confine(Set.copyOf(confinedTo));
     }
     return scheduling.apply(spread());
   }

@@ -1,9 +1,13 @@
 package org.evenmatch.execution.coordinator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.GatewaySelector;
@@ -20,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param nodes every member, as the scheduler sees it
  * @param workers flows cut their tasks for these. None claims more memory than the storage nodes
  *     have, which must end the run if all compute nodes leave.
+ * @param nearest the ids of the workers that call the leader directly. Storage nodes come first, as
+ *     they seldom vanish and look rows up at the holders, and then those with more threads.
  * @param shortage what the cluster lacks to run anything, or null
  */
 record WorkerSet(
-    List<Scheduler.Node> nodes, List<FlowContext.Worker> workers, @Nullable String shortage) {
+    List<Scheduler.Node> nodes, List<FlowContext.Worker> workers, List<String> nearest, @Nullable String shortage) {
   /** From these sizes on, the leader, and then all voters and gateways, do not compute. */
   private static final int SPARE_LEADER = 50;
 
@@ -39,7 +45,7 @@ record WorkerSet(
     int size = GatewaySelector.clusterSize(peers);
     boolean storageIsBusy =
         threads(peers, Member.Role.COMPUTE) > SPARE_STORAGE * threads(peers, Member.Role.STORAGE);
-    Set<Cluster.Peer> gateways = Set.copyOf(GatewaySelector.among(peers));
+    List<Cluster.Peer> gateways = GatewaySelector.among(peers);
     Predicate<Cluster.Peer> spared =
         peer ->
             peer.avoided()
@@ -85,7 +91,26 @@ record WorkerSet(
             ? (workers.isEmpty() ? "a worker of the leader's release" : null)
             : "%d live nodes to keep copies on; %d of %d are ready"
                 .formatted(tolerate + 1, ready, storage.size());
-    return new WorkerSet(nodes, List.copyOf(workers), shortage);
+    Set<String> ids = workers.stream().map(FlowContext.Worker::id).collect(Collectors.toSet());
+    List<String> nearest =
+        GatewaySelector.callingDirectly(peers, gateways)
+            .map(Cluster.Peer::member)
+            .sorted(
+                Comparator.comparing(Member::stores).thenComparingInt(Member::threads).reversed())
+            .map(Member::id)
+            .filter(ids::contains)
+            .distinct()
+            .toList();
+    return new WorkerSet(nodes, List.copyOf(workers), nearest, shortage);
+  }
+
+  /** All workers, with these first. */
+  List<FlowContext.Worker> startingWith(List<String> ids) {
+    Map<String, Integer> places = new HashMap<>();
+    ids.forEach(id -> places.put(id, places.size()));
+    return workers.stream()
+        .sorted(Comparator.comparingInt(it -> places.getOrDefault(it.id(), ids.size())))
+        .toList();
   }
 
   /** The least memory that a worker has for a task, or 0 without workers. */

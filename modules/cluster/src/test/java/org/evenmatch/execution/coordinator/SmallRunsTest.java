@@ -270,6 +270,17 @@ class SmallRunsTest {
   }
 
   @Test
+  void aWorkerThatFallsSilentIsLeftBehindWithoutTheLog() {
+    AtomicBoolean logged = new AtomicBoolean();
+    ShuffleFlow flow = ShuffleFlow.of(6, 500, (_, _) -> logged.compareAndSet(false, hasSteps()));
+    assertCommits(submit(wide(flow)), flow);
+    nodes.silence("e");
+
+    assertCommits(submit(wide(flow)), flow);
+    assertThat(logged).isFalse();
+  }
+
+  @Test
   void badInputEndsTheRun() {
     ShuffleFlow flow =
         ShuffleFlow.of(

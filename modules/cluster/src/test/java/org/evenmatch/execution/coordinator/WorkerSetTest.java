@@ -58,6 +58,21 @@ class WorkerSetTest {
     assertThat(WorkerSet.of(List.of(slow), "1", 0).workers()).hasSize(1);
   }
 
+  @Test
+  void smallRunsPreferStorageNodesWithManyThreadsThatNeedNoGateway() {
+    List<Peer> peers =
+        List.of(
+            peer("0", 4, 1L << 30, Member.Role.COMPUTE),
+            peer("1", 1, 1L << 30, Member.Role.STORAGE),
+            peer("2", 2, 1L << 30, Member.Role.STORAGE),
+            peer("3", 1, 1L << 30, Member.Role.STORAGE));
+
+    assertThat(WorkerSet.of(peers, "1", 0).nearest()).containsExactly("2", "1", "3", "0");
+    assertThat(workerSet(500, 0, _ -> true).nearest())
+        .isNotEmpty()
+        .allMatch(id -> Integer.parseInt(id) < 80);
+  }
+
   private static Peer peer(String id, int threads, long heap, Member.Role role) {
     return new Peer(new Member(id, id, "", "", threads, heap, role), "boot", true, false, false, 0);
   }
