@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Packed;
@@ -18,6 +19,8 @@ import org.evenmatch.result.PairScan;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.HedgedCaller;
+import org.evenmatch.store.HedgedCaller.Deadline;
 
 /** Decodes files on the nodes that hold them, or here if none of those answers. */
 public final class ResultCalls implements FileWork.Runner {
@@ -35,7 +38,7 @@ public final class ResultCalls implements FileWork.Runner {
   private static final Operation<FileWork, Reply> WORK =
       new Operation<>("file.work", FileWork.class, Reply.class).viaRelays();
 
-  /** After so long, a second holder is asked too: for a look-up, and for longer work. */
+  /** After so long at the latest, a second holder is asked too: for a look-up, and for longer work. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(250);
 
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
@@ -49,6 +52,7 @@ public final class ResultCalls implements FileWork.Runner {
   private final FileSource files;
   private final ValueCache cache;
   private final HedgedCaller holders = new HedgedCaller();
+  private final BundledLookUps lookUps;
   private final Semaphore decoding;
 
   /** Look-ups have turns of their own, so that they wait for no export. */
@@ -61,6 +65,8 @@ public final class ResultCalls implements FileWork.Runner {
     this.cache = cache;
     this.decoding = new Semaphore(cluster.self().member().threads() + 1, true);
     this.lookingUp = new Semaphore(cluster.self().member().threads() + 1, true);
+    this.lookUps =
+        new BundledLookUps(cluster.self().member().id(), holders, SHORT_TIMEOUT, new Holders());
     rpc.serve(WORK, this::workHere);
   }
 
@@ -84,15 +90,13 @@ public final class ResultCalls implements FileWork.Runner {
 
   @Override
   public <A extends Packed> A run(FileWork<A> work) {
-    return run(work, SHORT_TIMEOUT);
+    return run(work, new Deadline(work.isLookUp() ? work.getClass() : null, 1, SHORT_TIMEOUT));
   }
 
   /** Those whose file is here run on this thread, and the others in as few calls as may be. */
   @Override
   public <A extends Packed> List<A> runAll(List<? extends FileWork<A>> works) {
-    String self = cluster.self().member().id();
-    return WorkBundle.runAll(
-        works, self, this::holdersToAsk, work -> work.run(files, cache), this::run);
+    return lookUps.runAll(works);
   }
 
   /** Runs the scans of one job's result. */
@@ -112,13 +116,13 @@ public final class ResultCalls implements FileWork.Runner {
     };
   }
 
-  private static Duration timeout(PairScan scan) {
-    return scan.records() == null ? LONG_TIMEOUT : SHORT_TIMEOUT;
+  private static Deadline timeout(PairScan scan) {
+    return Deadline.fixed(scan.records() == null ? LONG_TIMEOUT : SHORT_TIMEOUT);
   }
 
   /** Runs work that reads whole files, and so is not late as soon. */
   <A extends Packed> A runLong(FileWork<A> work) {
-    return run(work, LONG_TIMEOUT);
+    return run(work, Deadline.fixed(LONG_TIMEOUT));
   }
 
   /** Runs all work but short look-ups as {@link #runLong} does. */
@@ -146,11 +150,11 @@ public final class ResultCalls implements FileWork.Runner {
     };
   }
 
-  private <A extends Packed> A run(FileWork<A> work, Duration timeout) {
+  private <A extends Packed> A run(FileWork<A> work, Deadline timeout) {
     String self = cluster.self().member().id();
     return holders
         .ask(
-            holdersUp(work),
+            idsOf(bestHolders(work, Set.of())),
             work.isSticky(),
             timeout,
             holder ->
@@ -159,15 +163,6 @@ public final class ResultCalls implements FileWork.Runner {
                     : rpc.call(address(holder), WORK, work, TIMEOUT),
             () -> workHere(work))
         .open(work);
-  }
-
-  private List<String> holdersUp(FileWork<?> work) {
-    return idsOf(bestHolders(work));
-  }
-
-  private List<String> holdersToAsk(FileWork<?> work) {
-    return idsOf(
-        sparingVoters(bestHolders(work), cluster.self().member().id(), cluster.peers().size()));
   }
 
   /**
@@ -183,9 +178,12 @@ public final class ResultCalls implements FileWork.Runner {
     return others.isEmpty() ? holders : others;
   }
 
-  private List<Cluster.Peer> bestHolders(FileWork<?> work) {
+  private List<Cluster.Peer> bestHolders(FileWork<?> work, Set<String> tried) {
     return Cluster.Peer.best(
-        work.file().holders().stream().flatMap(holder -> cluster.peer(holder).stream()).toList());
+        work.file().holders().stream()
+            .filter(holder -> !tried.contains(holder))
+            .flatMap(holder -> cluster.peer(holder).stream())
+            .toList());
   }
 
   private static List<String> idsOf(List<Cluster.Peer> peers) {
@@ -210,6 +208,29 @@ public final class ResultCalls implements FileWork.Runner {
       throw Failure.notNow("a node has no memory to spare for reading " + work.file().name());
     } finally {
       turns.release();
+    }
+  }
+
+  private final class Holders implements BundledLookUps.Nodes {
+    @Override
+    public List<String> holders(FileWork<?> work, Set<String> tried) {
+      String self = cluster.self().member().id();
+      return idsOf(sparingVoters(bestHolders(work, tried), self, cluster.peers().size()));
+    }
+
+    @Override
+    public boolean isNear(String holder) {
+      return cluster.peer(holder).filter(it -> rpc.relaysTo(it.member().address()).isEmpty()).isPresent();
+    }
+
+    @Override
+    public <A extends Packed> A runHere(FileWork<A> work) {
+      return work.run(files, cache);
+    }
+
+    @Override
+    public WorkBundle.Replies call(String holder, WorkBundle bundle) {
+      return rpc.call(address(holder), WORK, bundle, TIMEOUT).open(bundle);
     }
   }
 }

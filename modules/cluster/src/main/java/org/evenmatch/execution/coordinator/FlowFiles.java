@@ -9,7 +9,7 @@ import org.evenmatch.files.FileSource;
 
 /** The store as a flow reads it: side by side, and through a guard that deals with failures. */
 record FlowFiles(FileSource store, Guard guard) implements FileSource {
-  private static final int READS_AT_ONCE = 32;
+  private static final int READS_AT_ONCE = 256;
 
   /** Runs a read of these files. */
   interface Guard {

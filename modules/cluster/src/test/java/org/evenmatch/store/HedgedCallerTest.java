@@ -1,4 +1,4 @@
-package org.evenmatch.service;
+package org.evenmatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,13 +14,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
+import org.evenmatch.store.HedgedCaller.Deadline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class HedgedCallerTest {
   private static final List<String> THREE = List.of("a", "b", "c");
-  private static final Duration LONG = Duration.ofHours(1);
-  private static final Duration SHORT = Duration.ofMillis(1);
+  private static final Deadline LONG = Deadline.fixed(Duration.ofHours(1));
+  private static final Deadline SHORT = Deadline.fixed(Duration.ofMillis(1));
 
   private final HedgedCaller holders = new HedgedCaller();
   private final BlockingQueue<String> called = new LinkedBlockingQueue<>();
@@ -70,7 +71,7 @@ class HedgedCallerTest {
     for (int i = 0; i < questions + HedgedCaller.EXTRA_CALLS; i++) {
       called.take();
     }
-    Thread.sleep(SHORT.multipliedBy(50));
+    Thread.sleep(SHORT.longest().multipliedBy(50));
 
     assertThat(called).isEmpty();
     answers.release(1000);
@@ -114,7 +115,7 @@ class HedgedCallerTest {
         .hasMessage("lost at a");
   }
 
-  private Future<String> askAndHang(Duration timeout) {
+  private Future<String> askAndHang(Deadline timeout) {
     return threads.submit(() -> holders.ask(THREE, false, timeout, this::hang, () -> "none"));
   }
 
