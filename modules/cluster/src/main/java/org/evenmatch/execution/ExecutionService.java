@@ -26,6 +26,9 @@ public final class ExecutionService implements AutoCloseable {
   /** A change of leader loses at most this much of a small run. */
   private static final Duration UNLOGGED = Duration.ofSeconds(3);
 
+  /** A round is a chain of the leader's look-ups. With fewer cores it cannot afford their links. */
+  private static final int SHORTCUTS_FROM_THREADS = 3;
+
   private final Worker worker;
   private final Thread standby;
   private volatile @Nullable Coordinator coordinator;
@@ -61,6 +64,9 @@ public final class ExecutionService implements AutoCloseable {
     worker = new Worker(cluster, rpc, files, folder, budget);
     InProcessTasks inProcess = worker.inProcess();
     standby = Standby.start(cluster, files, budget, inProcess, flows);
+    if (cluster.self().member().threads() >= SHORTCUTS_FROM_THREADS) {
+      rpc.takeShortcutsWhile(this::leads);
+    }
     cluster.whileLeading(
         "runs",
         leadership -> {
@@ -83,6 +89,11 @@ public final class ExecutionService implements AutoCloseable {
   public boolean isIdle() {
     Coordinator current = coordinator;
     return worker.isIdle() && (current == null || !current.hasRuns());
+  }
+
+  private boolean leads() {
+    Coordinator current = coordinator;
+    return current != null && !current.ended();
   }
 
   private Coordinator leading() {

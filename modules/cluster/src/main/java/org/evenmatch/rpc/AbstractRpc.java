@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.evenmatch.base.Wire;
 
@@ -13,6 +14,7 @@ abstract class AbstractRpc implements Rpc {
   final Handlers handlers = new Handlers();
   final TrafficStats usage = new TrafficStats();
   private final RelayedCalls relayed = new RelayedCalls(this::direct);
+  private final Shortcuts shortcuts = new Shortcuts(this::direct);
 
   AbstractRpc() {
     handlers.add(Relay.OPERATION, new Relay(this::direct));
@@ -54,6 +56,11 @@ abstract class AbstractRpc implements Rpc {
   }
 
   @Override
+  public void takeShortcutsWhile(BooleanSupplier condition) {
+    shortcuts.enableWhile(condition);
+  }
+
+  @Override
   public List<String> relaysTo(String address) {
     return relayed.relaysTo(address);
   }
@@ -85,6 +92,9 @@ abstract class AbstractRpc implements Rpc {
   }
 
   private Calls calls(String address, Operation<?, ?> operation) {
-    return operation.relayed() && !relaysTo(address).isEmpty() ? relayed : direct(address);
+    if (operation.route() == Operation.Route.DIRECT || relaysTo(address).isEmpty()) {
+      return direct(address);
+    }
+    return operation.route() == Operation.Route.SHORTCUT && shortcuts.leadsTo(address) ? shortcuts : relayed;
   }
 }

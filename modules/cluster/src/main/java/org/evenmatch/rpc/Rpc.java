@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -53,6 +54,12 @@ public interface Rpc {
    * Says through which relays each address is called, the best first. At the start none has any.
    */
   void setRoutes(Function<String, List<String>> relaysByAddress);
+
+  /**
+   * Says when the calls that {@linkplain Operation#viaShortcuts may} skip their relay. That costs
+   * a connection to each node that is called often, so at the start none does.
+   */
+  void takeShortcutsWhile(BooleanSupplier condition);
 
   /** The relays for an address, with those last that have just failed. A neighbour has none. */
   List<String> relaysTo(String address);

@@ -26,6 +26,7 @@ import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 
 /**
@@ -41,6 +42,9 @@ final class ReplicaReader implements FileSource {
 
   /** A hedge needs a buffer of its own, which no budget counts. */
   private static final int MOST_HEDGED_BYTES = 256 << 10;
+
+  private static final Operation<StoreOperations.Range, Rpc.Nothing> RACED_READ =
+      StoreOperations.READ.viaShortcuts();
 
   /** Reads this node's copy like {@link ReplicaDisk#read}, and has a bad one seen to. */
   interface OwnCopies {
@@ -80,6 +84,7 @@ final class ReplicaReader implements FileSource {
     private final int offset;
     private byte[] bytes;
     private final Map<String, String> problems = new LinkedHashMap<>();
+    private Operation<StoreOperations.Range, Rpc.Nothing> operation = StoreOperations.READ;
     private int done;
 
     Read(FileRef file, int offset, byte[] bytes) {
@@ -209,6 +214,7 @@ final class ReplicaReader implements FileSource {
     private Attempt attempt(String node, byte[] buffer) {
       Read attempt = new Read(file, offset, buffer);
       long begun = System.nanoTime();
+      attempt.operation = RACED_READ;
       if (attempt.from(node, HASTY)) {
         hedges.took(System.nanoTime() - begun, buffer.length);
       }
@@ -276,7 +282,7 @@ final class ReplicaReader implements FileSource {
     private void fromPeer(String node, Duration idle) throws IOException {
       StoreOperations.Range rest =
           new StoreOperations.Range(node, file.name(), offset + done, bytes.length - done);
-      try (InputStream in = rpc.download(nodes.address(node), StoreOperations.READ, rest, idle)) {
+      try (InputStream in = rpc.download(nodes.address(node), operation, rest, idle)) {
         for (int count = 0; count >= 0 && done < bytes.length; done += Math.max(0, count)) {
           count = in.read(bytes, done, bytes.length - done);
         }

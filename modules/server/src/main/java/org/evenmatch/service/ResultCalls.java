@@ -38,6 +38,9 @@ public final class ResultCalls implements FileWork.Runner {
   private static final Operation<FileWork, Reply> WORK =
       new Operation<>("file.work", FileWork.class, Reply.class).viaRelays();
 
+  @SuppressWarnings("rawtypes")
+  private static final Operation<FileWork, Reply> LOOK_UPS = WORK.viaShortcuts();
+
   /** After so long at the latest, a second holder is asked too: for a look-up, and for longer work. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(250);
 
@@ -230,7 +233,7 @@ public final class ResultCalls implements FileWork.Runner {
 
     @Override
     public WorkBundle.Replies call(String holder, WorkBundle bundle) {
-      return rpc.call(address(holder), WORK, bundle, TIMEOUT).open(bundle);
+      return rpc.call(address(holder), LOOK_UPS, bundle, TIMEOUT).open(bundle);
     }
   }
 }
