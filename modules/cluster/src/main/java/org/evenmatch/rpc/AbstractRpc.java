@@ -95,6 +95,8 @@ abstract class AbstractRpc implements Rpc {
     if (operation.route() == Operation.Route.DIRECT || relaysTo(address).isEmpty()) {
       return direct(address);
     }
-    return operation.route() == Operation.Route.SHORTCUT && shortcuts.leadsTo(address) ? shortcuts : relayed;
+    return operation.route() == Operation.Route.SHORTCUT && shortcuts.leadsTo(address)
+        ? shortcuts
+        : relayed;
   }
 }

@@ -56,8 +56,8 @@ public interface Rpc {
   void setRoutes(Function<String, List<String>> relaysByAddress);
 
   /**
-   * Says when the calls that {@linkplain Operation#viaShortcuts may} skip their relay. That costs
-   * a connection to each node that is called often, so at the start none does.
+   * Says when the calls that {@linkplain Operation#viaShortcuts may} skip their relay. That costs a
+   * connection to each node that is called often, so at the start none does.
    */
   void takeShortcutsWhile(BooleanSupplier condition);
 

@@ -73,13 +73,15 @@ final class Shortcuts implements Calls {
   @Override
   public byte[] call(
       String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
-    return noting(address, () -> direct.apply(address).call(address, operation, request, body, idle));
+    return noting(
+        address, () -> direct.apply(address).call(address, operation, request, body, idle));
   }
 
   @Override
   public InputStream open(
       String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
-    return noting(address, () -> direct.apply(address).open(address, operation, request, body, idle));
+    return noting(
+        address, () -> direct.apply(address).open(address, operation, request, body, idle));
   }
 
   private <A> A noting(String address, Supplier<A> call) {

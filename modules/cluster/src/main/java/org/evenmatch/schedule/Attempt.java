@@ -26,7 +26,8 @@ final class Attempt {
   /** Null once the worker has shown that it has the attempt. */
   Assignments.@Nullable Assignment unconfirmed;
 
-  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority, long now) {
+  Attempt(
+      long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority, long now) {
     this.heldAt = now;
     this.id = id;
     this.run = run;

@@ -136,7 +136,8 @@ public final class HedgedCaller {
           quiet = 0;
         }
         try {
-          Ended<A> next = ended.poll(started < count ? early : Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+          Ended<A> next =
+              ended.poll(started < count ? early : Long.MAX_VALUE, TimeUnit.NANOSECONDS);
           if (next != null) {
             return answer(next);
           }

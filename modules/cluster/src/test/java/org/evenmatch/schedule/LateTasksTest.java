@@ -76,7 +76,8 @@ final class LateTasksTest {
       millisOfRound(8);
     }
     assertThat(ranked().getLast()).isEqualTo(victim.id);
-    assertThat(ranked()).containsSubsequence(ids.stream().filter(id -> !id.equals(victim.id)).toList());
+    assertThat(ranked())
+        .containsSubsequence(ids.stream().filter(id -> !id.equals(victim.id)).toList());
     assertThat(millisOfRound(8)).isLessThan(150);
   }
 

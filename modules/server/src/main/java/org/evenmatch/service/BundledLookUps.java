@@ -48,7 +48,9 @@ record BundledLookUps(String self, HedgedCaller caller, Duration longest, Nodes 
     Map<String, List<Integer>> byNode =
         assign(works.stream().map(work -> best(nodes.holders(work, tried))).toList());
     Map<Integer, A> answers = new HashMap<>();
-    byNode.getOrDefault(self, List.of()).forEach(at -> answers.put(at, nodes.runHere(works.get(at))));
+    byNode
+        .getOrDefault(self, List.of())
+        .forEach(at -> answers.put(at, nodes.runHere(works.get(at))));
     byNode.remove(self);
     List<Map.Entry<String, List<Integer>>> calls = List.copyOf(byNode.entrySet());
     List<List<A>> replies =

@@ -41,7 +41,9 @@ public final class ResultCalls implements FileWork.Runner {
   @SuppressWarnings("rawtypes")
   private static final Operation<FileWork, Reply> LOOK_UPS = WORK.viaShortcuts();
 
-  /** After so long at the latest, a second holder is asked too: for a look-up, and for longer work. */
+  /**
+   * After so long at the latest, a second holder is asked too: for a look-up, and for longer work.
+   */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(250);
 
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
@@ -223,7 +225,10 @@ public final class ResultCalls implements FileWork.Runner {
 
     @Override
     public boolean isNear(String holder) {
-      return cluster.peer(holder).filter(it -> rpc.relaysTo(it.member().address()).isEmpty()).isPresent();
+      return cluster
+          .peer(holder)
+          .filter(it -> rpc.relaysTo(it.member().address()).isEmpty())
+          .isPresent();
     }
 
     @Override

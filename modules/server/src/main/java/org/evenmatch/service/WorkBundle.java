@@ -17,7 +17,9 @@ import org.evenmatch.files.FileWork;
 record WorkBundle(FileRef file, List<byte[]> works) implements FileWork<WorkBundle.Replies> {
   record Replies(List<ResultCalls.Reply> each) implements Packed {
     <A extends Packed> List<A> open(List<? extends FileWork<A>> works) {
-      return IntStream.range(0, works.size()).mapToObj(at -> each.get(at).open(works.get(at))).toList();
+      return IntStream.range(0, works.size())
+          .mapToObj(at -> each.get(at).open(works.get(at)))
+          .toList();
     }
   }
 

@@ -69,7 +69,8 @@ public final class Coordinator {
   private final Map<String, MemoryBudget.Reservation> reservations = new HashMap<>();
 
   private List<Cluster.Peer> peers = List.of();
-  private volatile WorkerSet workerSet = new WorkerSet(List.of(), List.of(), List.of(), "its nodes");
+  private volatile WorkerSet workerSet =
+      new WorkerSet(List.of(), List.of(), List.of(), "its nodes");
   private boolean warm;
   private boolean lacksMemory;
   private volatile List<String> unfinished = List.of();

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param shortage what the cluster lacks to run anything, or null
  */
 record WorkerSet(
-    List<Scheduler.Node> nodes, List<FlowContext.Worker> workers, List<String> nearest, @Nullable String shortage) {
+    List<Scheduler.Node> nodes,
+    List<FlowContext.Worker> workers,
+    List<String> nearest,
+    @Nullable String shortage) {
   /** From these sizes on, the leader, and then all voters and gateways, do not compute. */
   private static final int SPARE_LEADER = 50;
 
