@@ -27,6 +27,7 @@ We had suspected the job file too. The lane's parsing was cached already, and on
 
 **A round takes the first workers, and not the holders of its giants.** A giant's 100 sub-blocks lie all over the cluster. Its holders would be 200 nodes with cold code, each with a file to sync, and the slowest would end the stage.
 The first few dozen stay warm, and can keep all five giants prepared. A sub-block that does not fit its keeper's share now goes to a second or third fixed choice, and no longer to whoever has least.
+Slow workers [have since lost their places](no-machine-holds-a-round-up.md) among the first.
 
 ## Overlapping rounds
 

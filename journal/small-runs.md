@@ -23,7 +23,7 @@ A small run has three levels, and moves up without losing work:
 1. **In the leader's process.** Tasks are the workers' own `RunningTask`, with the node's task memory but their own permits. Files stay on the heap.
 2. **Spread, without the log.** The first heavy stage opens the usual context. That takes the earlier stages as accepted attempts, exactly as a new leader takes them from the log, so the scheduler needed no new state.
    A stage that fails in the leader's process goes the same way, which leaves all handling of faults in one place.
-3. **Logged.** After 3 s the steps so far are logged, and the run is like any other.
+3. **Logged.** After 3 s the steps so far are logged, and the run is like any other. A light run [has more time since](no-machine-holds-a-round-up.md), and later light stages return to the leader.
 
 Only the number of workers cannot change afterwards, as flows cut their tasks for it. A stage that is too heavy for its workers starts the flow again, before it runs. That loses the light stages before it.
 

@@ -46,7 +46,7 @@ It now takes the last one that has ended, if that began within its own round and
 
 | option | why not |
 | --- | --- |
-| Move the small stages off the leader. | They had 108 samples. On a worker each costs a round trip and synced files, a dozen times a round, and one machine cannot show which is less. |
+| Move the small stages off the leader. | They had 108 samples. On a worker each costs a round trip and synced files, a dozen times a round, and one machine cannot show which is less. On 270 machines [the leader was quicker](no-machine-holds-a-round-up.md). |
 | Encode answers outside the state's lock. | A query may answer with a view of the state. The large answers were the audits'. |
 | Digests for parts of a node's copies | The leader would still walk all of them to list one part. |
 | Tell a worker only of the runs that may use it. | A worker drops the partitions of a run that it no longer hears of, and a run's workers can change. So every answer still has all runs, and only its time differs. |

@@ -2,6 +2,7 @@ package org.evenmatch.execution.coordinator;
 
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.Task;
 
 /**
@@ -9,9 +10,10 @@ import org.evenmatch.task.Task;
  * See journal/no-machine-holds-a-round-up.md.
  *
  * @param threads those that it can spare, which may be none
+ * @param slots the tasks of a stage that it runs at once
  * @param detour what it costs to send a stage to workers: polls, synced files and the slowest one
  */
-record LeadersShare(int threads, double detour) {
+record LeadersShare(int threads, int slots, double detour) {
   /** Beyond this much of one stage for a thread, more threads always pay. */
   static final double HEAVY_NANOS = 200e6;
 
@@ -21,7 +23,7 @@ record LeadersShare(int threads, double detour) {
   private static final double LEAST_NANOS_PER_THREAD = 100e6;
 
   /** For a leader that has no time to spare, and for runs that nobody waits for. */
-  static final LeadersShare LEAST = new LeadersShare(0, LEAST_DETOUR);
+  static final LeadersShare LEAST = new LeadersShare(0, 0, LEAST_DETOUR);
 
   /** A leader that is spared from tasks keeps a thread for the log and for its callers. */
   static LeadersShare of(int threads, boolean computes, int members) {
@@ -29,7 +31,9 @@ record LeadersShare(int threads, double detour) {
     return spare == 0
         ? LEAST
         : new LeadersShare(
-            spare, Math.clamp(members * DETOUR_PER_MEMBER, LEAST_DETOUR, MOST_DETOUR));
+            spare,
+            Scheduler.slots(threads),
+            Math.clamp(members * DETOUR_PER_MEMBER, LEAST_DETOUR, MOST_DETOUR));
   }
 
   /** The work of a whole run that each of the leader's threads takes before workers are used. */
@@ -47,7 +51,9 @@ record LeadersShare(int threads, double detour) {
     if (costs.getSum() <= LEAST_DETOUR || threads == 0) {
       return costs.getSum() <= LEAST_DETOUR;
     }
-    double here = Math.max(costs.getMax(), (costs.getSum() + ahead) / threads);
+    // Most tasks wait for other nodes far longer than they compute, and hold their slots meanwhile.
+    double queued = (Math.ceilDiv(tasks.size(), slots) - 1) * detour / 2;
+    double here = Math.max(costs.getMax() + queued, (costs.getSum() + ahead) / threads);
     double there = Math.max(costs.getMax(), costs.getSum() / Math.max(1, otherThreads));
     return here <= Math.min(HEAVY_NANOS, there + detour);
   }

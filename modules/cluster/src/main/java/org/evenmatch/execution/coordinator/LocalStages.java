@@ -34,9 +34,13 @@ final class LocalStages implements AutoCloseable {
   /** A cold or busy leader may take so many times a stage's planned cost. */
   private static final int TIMES_PLANNED = 10;
 
+  /** A stage that fetches partitions from workers is the scheduler's after so long. */
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(1);
+
   enum Outcome {
     ACCEPTED,
     FAILED,
+    /** Its tasks take far longer than planned, and no worker is to blame. */
     LATE
   }
 
@@ -137,12 +141,18 @@ final class LocalStages implements AutoCloseable {
   private Ended run(String name, List<Assignments.Assignment> assignments, long cost) {
     MDC.put("job", steps.key.id());
     stats.note(RunEvent.Type.STAGE_STARTED, name);
-    Duration limit = leader.unlogged.get().plusNanos(TIMES_PLANNED * cost);
+    boolean fetches =
+        assignments.stream()
+            .flatMap(assignment -> assignment.inputs().stream())
+            .flatMap(source -> Objects.requireNonNull(source.table()).nodes().stream())
+            .anyMatch(node -> !node.equals(self.member().id()));
+    Duration limit =
+        (fetches ? FETCH_LIMIT : leader.unlogged.get()).plusNanos(TIMES_PLANNED * cost);
     leader.nanosInProcess.add(cost);
     try {
       return here.run(assignments, limit)
           .map(results -> new Ended(attempts(name, results), false))
-          .orElse(new Ended(null, true));
+          .orElse(new Ended(null, !fetches));
     } finally {
       leader.nanosInProcess.add(-cost);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
@@ -67,6 +68,36 @@ class DispatcherTest {
     assertThat(polls.settle()).hasSize(99);
     dispatcher.change(scheduler -> scheduler.close("grown"));
     assertThat(polls.settle()).hasSize(100);
+  }
+
+  @Test
+  void aRoundThatWaitsAsksItsWorkerForASignOfLife() {
+    AtomicLong now = new AtomicLong();
+    Dispatcher dispatcher = new Dispatcher(now::get);
+    Polls polls = new Polls(dispatcher, 1);
+    TaskPlan task = new TaskPlan(() -> new byte[0], List.of(), "0", 0, 1e7);
+    dispatcher.change(
+        scheduler -> {
+          RunSchedule run = scheduler.open(new RunKey("round", 0));
+          run.confine(Set.of("0"));
+          run.submit("stage", List.of(task), List.of(), false);
+        });
+    Assignments.Assignment given = polls.held.get("0").resultNow().start().getFirst();
+    WorkerReport.Report running =
+        new WorkerReport.Report(
+            given.attempt(), given.task(), WorkerReport.Step.COMPUTING, 0, null);
+    CompletableFuture<Assignments> answer =
+        dispatcher.sync(
+            new WorkerReport("0", "boot", 2, List.of(running), Map.of()),
+            Duration.ofSeconds(1),
+            () -> {});
+
+    now.set(50_000_000);
+    dispatcher.tick();
+    assertThat(answer).isNotDone();
+    now.set(150_000_000);
+    dispatcher.tick();
+    assertThat(answer).isDone();
   }
 
   /** Workers without tasks, whose time never runs out. */
