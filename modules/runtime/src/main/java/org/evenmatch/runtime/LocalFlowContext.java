@@ -47,14 +47,14 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
   private final List<RunEvent> timeline = new ArrayList<>();
   private final LongAdder busyNanos = new LongAdder();
 
-  LocalFlowContext(LocalRunner runner, String id, LocalRunner.Listener listener) {
+  LocalFlowContext(LocalRunner runner, String id, LocalRunner.Listener listener, RunCache cache) {
     LocalRunner.Limits limits = runner.limits();
     this.runner = runner;
     this.id = id;
     this.listener = listener;
     this.memory = new TaskMemory(runner.budget());
     int threadsEach = Math.max(1, limits.threads() / limits.workers());
-    this.cache = new RunCache(runner.budget());
+    this.cache = cache;
     this.workers =
         IntStream.range(0, limits.workers())
             .mapToObj(LocalRunner::workerId)
