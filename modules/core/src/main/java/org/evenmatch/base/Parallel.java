@@ -1,5 +1,7 @@
 package org.evenmatch.base;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,7 +22,14 @@ public final class Parallel {
     return map(items, atOnce, Executors::newVirtualThreadPerTaskExecutor, function);
   }
 
-  /** The same for long computations. */
+  /** Starts a blocking call beside the caller, who takes its value with {@link Waits#result}. */
+  public static <R> Future<R> start(Supplier<R> call) {
+    FutureTask<R> task = new FutureTask<>(call::get);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  /** Like {@link #map}, for long computations. */
   public static <T, R> List<R> compute(List<T> items, int atOnce, Function<T, R> function) {
     return map(items, atOnce, ComputeThreads::executor, function);
   }

@@ -1,7 +1,9 @@
 package org.evenmatch.table;
 
+import org.evenmatch.base.Waits;
+import org.evenmatch.base.Parallel;
+import java.util.concurrent.Future;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -11,14 +13,19 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 
 /**
- * Has the holders of a table's pieces look up some keys. Calls cost more than pages, so all layers
+ * Has the holders of some tables' pieces look up some keys. Calls cost more than pages, so all layers
  * are asked at once, each about as many pieces as a bounded memory has room for the answers of.
  */
 final class HolderProbes {
-  /** A reader holds at most twice so many bytes of one layer's answers. */
+  /** A reader holds at most a few times so many bytes of one layer's answers. */
   private static final int WINDOW_BYTES = 2 << 20;
 
-  private static final int BYTES_PER_KEY = 2 << 10;
+  private static final int MOST_BYTES_PER_KEY = 2 << 10;
+
+  /** A key's answer seldom takes more than so many of its piece's compressed rows do. */
+  private static final int ROWS_PER_KEY = 32;
+
+  private static final int READS_AT_ONCE = 64;
 
   /** For so few keys, filters and small pieces are read here, where they stay in the cache. */
   private static final int FEW_KEYS = 16;
@@ -26,40 +33,43 @@ final class HolderProbes {
   /** A piece, and the keys that it may have. */
   private record Question(SortedTable.Piece piece, long[] hashes) {
     int bytes() {
-      return (int) Math.min(PieceProbe.ANSWER_BYTES, (long) BYTES_PER_KEY * hashes.length);
+      long each = ROWS_PER_KEY * Math.ceilDiv(piece.range().length(), piece.outline().rows());
+      return (int)
+          Math.min(PieceProbe.ANSWER_BYTES, Math.min(each, MOST_BYTES_PER_KEY) * hashes.length);
     }
   }
 
   private final FileSource files;
   private final FileWork.Runner holders;
-  private final WantedKeys keys;
+  private final Call first = new Call();
 
-  HolderProbes(FileSource files, FileWork.Runner holders, WantedKeys keys) {
+  HolderProbes(FileSource files, FileWork.Runner holders) {
     this.files = files;
     this.holders = holders;
-    this.keys = keys;
   }
 
-  /** Asks about each layer's first pieces, and gives each layer's rows. */
-  Function<SortedTable, RowCursor> open(List<SortedTable> layers) {
-    Call call = new Call();
+  /** Adds the first pieces of a table's layers. Their rows can be read after {@link #send}. */
+  Function<SortedTable, RowCursor> add(List<SortedTable> layers, WantedKeys keys) {
     IdentityHashMap<SortedTable, RowCursor> rows = new IdentityHashMap<>();
     for (SortedTable layer : layers) {
-      List<List<Question>> windows = windows(layer);
-      List<Supplier<RowCursor>> first =
-          windows.isEmpty() ? List.of() : call.add(layer, windows.getFirst());
+      List<List<Question>> windows = windows(layer, keys);
+      List<Supplier<RowCursor>> asked =
+          windows.isEmpty() ? List.of() : first.add(layer, keys, windows.getFirst());
       rows.put(
           layer,
           RowCursor.concat(
-              windows.size(), at -> concat(at == 0 ? first : ask(layer, windows.get(at)))));
+              windows.size(), at -> concat(at == 0 ? asked : ask(layer, keys, windows.get(at)))));
     }
-    call.send();
     return layer -> Objects.requireNonNull(rows.get(layer));
   }
 
-  private List<Supplier<RowCursor>> ask(SortedTable layer, List<Question> window) {
+  void send() {
+    first.send();
+  }
+
+  private List<Supplier<RowCursor>> ask(SortedTable layer, WantedKeys keys, List<Question> window) {
     Call call = new Call();
-    List<Supplier<RowCursor>> rows = call.add(layer, window);
+    List<Supplier<RowCursor>> rows = call.add(layer, keys, window);
     call.send();
     return rows;
   }
@@ -68,7 +78,7 @@ final class HolderProbes {
     return RowCursor.concat(pieces.size(), at -> pieces.get(at).get());
   }
 
-  private List<List<Question>> windows(SortedTable layer) {
+  private static List<List<Question>> windows(SortedTable layer, WantedKeys keys) {
     List<List<Question>> windows = new ArrayList<>();
     int bytes = WINDOW_BYTES;
     for (SortedTable.Piece piece : layer.overlapping(keys)) {
@@ -85,37 +95,94 @@ final class HolderProbes {
 
   /** Questions that are asked together. */
   private final class Call {
-    private final List<PieceProbe> probes = new ArrayList<>();
-    private List<PieceProbe.Answer> answers = List.of();
+    /** Those that go to the holders at once. */
+    private final List<Lookup> direct = new ArrayList<>();
+
+    /** Those that begin with reads here, of which the cache may have all or none. */
+    private final List<Lookup> near = new ArrayList<>();
 
     /** Each piece's rows, which can be opened after {@link #send}. */
-    List<Supplier<RowCursor>> add(SortedTable layer, List<Question> window) {
+    List<Supplier<RowCursor>> add(SortedTable layer, WantedKeys keys, List<Question> window) {
       long stretch = Math.max(1, WINDOW_BYTES / window.stream().mapToInt(Question::bytes).sum());
       boolean few = keys.size() <= FEW_KEYS;
       List<Supplier<RowCursor>> rows = new ArrayList<>();
       for (Question each : window) {
-        PieceIndex index = new PieceIndex(files, each.piece);
-        if (index.isSmall() && (few || window.size() == 1)) {
-          rows.add(
-              () ->
-                  new PieceCursor(
-                      files, each.piece, layer.format(), keys, 0, PieceProbe.ANSWER_BYTES));
-          continue;
-        }
-        long[] hashes =
-            few ? Arrays.stream(each.hashes).filter(index::mayHave).toArray() : each.hashes;
-        if (hashes.length > 0) {
-          int place = probes.size();
-          int bytes = (int) Math.min(PieceProbe.ANSWER_BYTES, stretch * each.bytes());
-          probes.add(new PieceProbe(each.piece, layer.format(), hashes, 0, bytes));
-          rows.add(() -> probes.get(place).rows(holders, answers.get(place)));
-        }
+        int bytes = (int) Math.min(PieceProbe.ANSWER_BYTES, stretch * each.bytes());
+        Lookup lookup =
+            new Lookup(new PieceProbe(each.piece, layer.format(), each.hashes, 0, bytes));
+        boolean isNear =
+            lookup.index.isSmall() ? few || window.size() == 1 : few && lookup.index.hasFilter();
+        (isNear ? near : direct).add(lookup);
+        rows.add(() -> lookup.rows);
       }
       return rows;
     }
 
     void send() {
-      answers = probes.isEmpty() ? List.of() : holders.runAll(probes);
+      if (direct.isEmpty() || near.isEmpty()) {
+        answer(direct.isEmpty() ? readNear() : direct);
+        return;
+      }
+      Future<?> rest = Parallel.start(() -> answer(readNear()));
+      answer(direct);
+      Waits.result(rest);
+    }
+
+    /** Returns those that are left to the holders. */
+    private List<Lookup> readNear() {
+      var _ = Parallel.map(near, READS_AT_ONCE, Lookup::readHere);
+      return near.stream().filter(each -> each.isOpen).toList();
+    }
+
+    /** Those whose answers were cut short share a second call, if that gives them more room. */
+    private List<Lookup> answer(List<Lookup> some) {
+      List<Lookup> cut = askOnce(some);
+      int room = Math.min(PieceProbe.ANSWER_BYTES, WINDOW_BYTES / Math.max(1, cut.size()));
+      List<Lookup> again =
+          cut.stream().filter(each -> 2L * each.probe.answerBytes() < room).toList();
+      again.forEach(each -> each.probe = each.probe.with(each.probe.hashes(), room));
+      return askOnce(again);
+    }
+
+    /** Returns those that have more rows. */
+    private List<Lookup> askOnce(List<Lookup> some) {
+      List<PieceProbe.Answer> answers =
+          some.isEmpty() ? List.of() : holders.runAll(some.stream().map(it -> it.probe).toList());
+      List<Lookup> cut = new ArrayList<>();
+      for (int at = 0; at < some.size(); at++) {
+        some.get(at).rows = some.get(at).probe.rows(holders, answers.get(at));
+        if (answers.get(at).nextPage() >= 0) {
+          cut.add(some.get(at));
+        }
+      }
+      return cut;
+    }
+  }
+
+  /** One piece's part in a call. */
+  private final class Lookup {
+    final PieceIndex index;
+    PieceProbe probe;
+    boolean isOpen = true;
+    RowCursor rows = RowCursor.of(List.of());
+
+    Lookup(PieceProbe probe) {
+      this.probe = probe;
+      index = new PieceIndex(files, probe.piece());
+    }
+
+    /** Reads a small piece, or else drops the keys that the filter denies. */
+    Lookup readHere() {
+      SortedTable.Piece piece = probe.piece();
+      if (index.isSmall()) {
+        WantedKeys keys = WantedKeys.of(probe.hashes());
+        rows = new PieceCursor(files, piece, probe.format(), keys, 0, PieceProbe.ANSWER_BYTES);
+        isOpen = false;
+      } else {
+        probe = probe.with(index.admitted(probe.hashes()), probe.answerBytes());
+        isOpen = probe.hashes().length > 0;
+      }
+      return this;
     }
   }
 }

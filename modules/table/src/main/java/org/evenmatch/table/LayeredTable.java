@@ -1,5 +1,6 @@
 package org.evenmatch.table;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -80,7 +81,31 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
 
   /** The same, with the pages of all but small pieces read on the nodes that hold them. */
   public RowCursor probe(FileSource files, FileWork.Runner holders, long[] hashes) {
-    return live(new HolderProbes(files, holders, WantedKeys.of(hashes)).open(layers()));
+    return probeAll(files, holders, List.of(new Lookup(this, hashes))).getFirst();
+  }
+
+  /** Some sorted hashes or numbers, to be looked up in a table. */
+  public record Lookup(LayeredTable table, long[] hashes) {}
+
+  /** Probes several tables, whose holders are asked together. */
+  public static List<RowCursor> probeAll(FileSource files, List<Lookup> lookups) {
+    FileWork.Runner holders = files.holders();
+    return holders != null
+        ? probeAll(files, holders, lookups)
+        : lookups.stream().map(each -> each.table.probe(files, each.hashes)).toList();
+  }
+
+  private static List<RowCursor> probeAll(
+      FileSource files, FileWork.Runner holders, List<Lookup> lookups) {
+    HolderProbes probes = new HolderProbes(files, holders);
+    List<Function<SortedTable, RowCursor>> readers =
+        lookups.stream()
+            .map(each -> probes.add(each.table.layers(), WantedKeys.of(each.hashes)))
+            .toList();
+    probes.send();
+    return IntStream.range(0, lookups.size())
+        .mapToObj(at -> lookups.get(at).table.live(readers.get(at)))
+        .toList();
   }
 
   /** The values of one key, in order. They are read as the stream is. */

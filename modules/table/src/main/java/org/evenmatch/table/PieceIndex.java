@@ -1,5 +1,9 @@
 package org.evenmatch.table;
 
+import org.evenmatch.base.Parallel;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
@@ -50,6 +54,16 @@ final class PieceIndex {
         || (KeyFilterBits.pattern(hash)
                 & ~filter.at(KeyFilterBits.word(hash, filter.count), 0).readLong())
             == 0;
+  }
+
+  boolean hasFilter() {
+    return filter.count > 0;
+  }
+
+  /** Those of some hashes that it may have. The blocks of the filter are read side by side. */
+  long[] admitted(long[] some) {
+    filter.load(Arrays.stream(some).mapToInt(hash -> KeyFilterBits.word(hash, filter.count)));
+    return Arrays.stream(some).filter(this::mayHave).toArray();
   }
 
   long firstHash(int page) {
@@ -123,17 +137,25 @@ final class PieceIndex {
       loaded = new ByteReader[Math.ceilDiv(count, perBlock)];
     }
 
+    void load(IntStream items) {
+      List<Integer> numbers = items.map(item -> item / perBlock).distinct().boxed().toList();
+      var _ = Parallel.map(numbers, numbers.size(), this::block);
+    }
+
     /** The item's bytes from a field on. */
     ByteReader at(int item, int field) {
-      int number = item / perBlock;
-      int first = number * perBlock;
+      ByteReader block = block(item / perBlock);
+      return new ByteReader(
+          block.array(), block.position() + item % perBlock * itemBytes + field, itemBytes - field);
+    }
+
+    private ByteReader block(int number) {
       if (loaded[number] == null) {
+        int first = number * perBlock;
         int items = Math.min(perBlock, count - first);
         loaded[number] = read(offset + first * itemBytes, items * itemBytes, true);
       }
-      ByteReader block = loaded[number];
-      return new ByteReader(
-          block.array(), block.position() + (item - first) * itemBytes + field, itemBytes - field);
+      return loaded[number];
     }
   }
 }

@@ -25,6 +25,10 @@ record PieceProbe(
    */
   record Answer(long firstHash, byte[] rows, int nextPage) implements Packed {}
 
+  PieceProbe with(long[] keys, int bytes) {
+    return new PieceProbe(piece, format, keys, firstPage, bytes);
+  }
+
   /** All its rows, of which the first have come. */
   RowCursor rows(FileWork.Runner holders, Answer first) {
     return new Answers(holders, first);

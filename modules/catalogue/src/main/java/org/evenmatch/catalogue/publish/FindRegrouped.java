@@ -74,8 +74,12 @@ record FindRegrouped(
     RowSender out = new RowSender(context, touched.end());
     FileSource files = context.files();
     long regrouped = 0;
-    RowCursor later = read(files, records.open(context));
-    RowCursor earlier = read(files, RenamedRecords.over(published.open(context), renamed));
+    List<? extends RowCursor> both =
+        read(
+            files,
+            List.of(records.open(context), RenamedRecords.over(published.open(context), renamed)));
+    RowCursor later = both.getFirst();
+    RowCursor earlier = both.getLast();
     RowCursor arrivals = RenamedRecords.read(renamed, files, span).withoutTombstones();
     for (KeyedRow id; (id = RowCursor.first(earlier, later)) != null; ) {
       KeyedRow before = earlier.takeAt(id);
@@ -92,15 +96,22 @@ record FindRegrouped(
     return regrouped;
   }
 
-  private RowCursor read(FileSource files, LayeredTable table) {
+  private List<? extends RowCursor> read(FileSource files, List<LayeredTable> tables) {
     if (candidates == null) {
-      return table.read(files, span);
+      return tables.stream().map(table -> table.read(files, span)).toList();
     }
-    List<RowCursor> ids =
-        Stream.concat(candidates.stream(), Stream.of(renamed))
+    List<KeyProbes> probes =
+        tables.stream().map(table -> new KeyProbes(files, table, ids(files, candidates))).toList();
+    KeyProbes.begin(files, probes);
+    return probes;
+  }
+
+  private RowCursor ids(FileSource files, List<SortedTable> tables) {
+    return new MergedRows(
+        Stream.concat(tables.stream(), Stream.of(renamed))
             .map(each -> each.read(files, span, READ_BYTES))
-            .toList();
-    return new KeyProbes(files, table, new MergedRows(ids, KeyedRow::compareKeys));
+            .toList(),
+        KeyedRow::compareKeys);
   }
 
   private void touch(ByteSlice first, RowSender out) {

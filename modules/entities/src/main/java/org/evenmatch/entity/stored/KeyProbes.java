@@ -41,7 +41,7 @@ public final class KeyProbes extends RowCursor {
     while (found.peek() != null || keys.peek() != null) {
       KeyedRow row = found.take();
       if (row == null) {
-        probe();
+        begin(files, List.of(this));
       } else {
         wanted.skipTo(row);
         if (wanted.isAt(row)) {
@@ -52,13 +52,22 @@ public final class KeyProbes extends RowCursor {
     return null;
   }
 
-  private void probe() {
+  /** Looks the next batches of several up together. Each must have used up its last one. */
+  public static void begin(FileSource files, List<KeyProbes> all) {
+    List<RowCursor> rows =
+        LayeredTable.probeAll(files, all.stream().map(KeyProbes::nextBatch).toList());
+    for (int at = 0; at < all.size(); at++) {
+      all.get(at).found = rows.get(at);
+    }
+  }
+
+  private LayeredTable.Lookup nextBatch() {
     List<KeyedRow> batch = new ArrayList<>();
     for (KeyedRow key; batch.size() < AT_ONCE && (key = keys.peek()) != null; ) {
       batch.add(key);
       keys.forEachAt(key, _ -> {});
     }
     wanted = RowCursor.of(batch);
-    found = table.probe(files, batch.stream().mapToLong(KeyedRow::hash).toArray());
+    return new LayeredTable.Lookup(table, batch.stream().mapToLong(KeyedRow::hash).toArray());
   }
 }
