@@ -68,8 +68,8 @@ class RoundWaitsTest {
   @Test
   void theJob() {
     List<Counted> runs = rounds.stream().map(Round::job).toList();
-    assertAtMost(runs, Counted::stages, 8, 10);
-    assertAtMost(runs, Counted::reads, 18, 37);
+    assertAtMost(runs, Counted::stages, 8, 9);
+    assertAtMost(runs, Counted::reads, 18, 38);
   }
 
   @Test

@@ -22,6 +22,11 @@ public interface ValueCache {
   /** The value of a name and a type, which must never stand for another value. */
   <T> T get(String name, Class<T> type, Supplier<T> loader, ToLongFunction<T> bytes);
 
+  /** Whether {@link #get} would probably not have to load the value. */
+  default boolean has(String name, Class<?> type) {
+    return false;
+  }
+
   /** The most bytes that it keeps. */
   long capacity();
 }

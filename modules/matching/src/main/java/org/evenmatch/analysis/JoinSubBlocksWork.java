@@ -19,6 +19,8 @@ public record JoinSubBlocksWork(List<SubBlockFiles> blocks)
 
   @Override
   public Summary run(TaskContext context) {
+    SubBlockReads reads = new SubBlockReads(context);
+    blocks.forEach(block -> block.planAll(reads, true));
     ByteWriter file = new ByteWriter();
     List<GatherWork.Slice> slices = new ArrayList<>();
     for (SubBlockFiles block : blocks) {
@@ -27,7 +29,7 @@ public record JoinSubBlocksWork(List<SubBlockFiles> blocks)
       for (int subBlock = 0; subBlock < block.slices().size(); subBlock++) {
         lists.add(
             block
-                .stored(subBlock, context.files(), true)
+                .stored(subBlock, reads, true)
                 .without(BitSet.valueOf(block.gone().get(subBlock))));
         context.needs(file.size() + 3 * lists.stream().mapToLong(Members::heapBytes).sum());
       }

@@ -40,15 +40,21 @@ public record PreparedMembers(Column ids, EarlierKeys earlierKeys, Scorer.Rows r
   }
 
   /** The same in a task of the run's job. */
-  public static PreparedMembers of(TaskContext context, SubBlockFiles subBlocks, int subBlock) {
+  public static PreparedMembers of(
+      TaskContext context, SubBlockFiles subBlocks, int subBlock, FileSource files) {
     JobTools tools = RunJob.tools(context);
     return of(
         context.kept(),
         tools.name(),
         subBlocks,
         subBlock,
-        context.files(),
+        files,
         fields -> tools.withScorer(scorer -> scorer.prepare(fields)));
+  }
+
+  public static boolean isKept(TaskContext context, SubBlockFiles subBlocks, int subBlock) {
+    String name = RunJob.tools(context).name() + subBlocks.wholeName(subBlock);
+    return context.kept().has(name, PreparedMembers.class);
   }
 
   /** See {@link Members#withSources}. */

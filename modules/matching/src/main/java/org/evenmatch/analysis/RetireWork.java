@@ -29,17 +29,22 @@ public record RetireWork(List<Search> searches) implements Work<RetireWork.Summa
 
   @Override
   public Summary run(TaskContext context) {
-    return new Summary(searches.stream().map(search -> search(context, search)).toList());
+    SubBlockReads reads = new SubBlockReads(context);
+    for (Search search : searches) {
+      search.went.planAll(reads, false);
+      search.stored.planHeads(context, reads);
+    }
+    return new Summary(searches.stream().map(search -> search(context, reads, search)).toList());
   }
 
-  private static List<Shrunk> search(TaskContext context, Search search) {
+  private static List<Shrunk> search(TaskContext context, SubBlockReads reads, Search search) {
     SubBlockFiles went = search.went();
     SubBlockFiles stored = search.stored();
     List<Shrunk> shrunk = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     LongSet hashes = new LongOpenHashSet();
     for (int subBlock = 0; subBlock < went.slices().size(); subBlock++) {
-      Column more = went.stored(subBlock, context.files(), false).ids();
+      Column more = went.stored(subBlock, reads, false).ids();
       for (int row = 0; row < more.rows(); row++) {
         ids.add(more.text(row));
         hashes.add(EntryFormat.idHash(more, row));
@@ -48,7 +53,7 @@ public record RetireWork(List<Search> searches) implements Work<RetireWork.Summa
     }
     for (int subBlock = 0; subBlock < stored.slices().size() && !ids.isEmpty(); subBlock++) {
       context.progress(0);
-      Members members = stored.heads(subBlock, context);
+      Members members = stored.heads(subBlock, context, reads);
       BitSet gone = BitSet.valueOf(stored.gone().get(subBlock));
       int before = ids.size();
       for (int row = 0; row < members.size(); row++) {

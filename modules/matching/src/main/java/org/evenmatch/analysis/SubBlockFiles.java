@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -58,22 +59,37 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
 
   /** A sub-block's members. It must have slices. */
   public Members members(int subBlock, TaskContext context) {
-    return remaining(subBlock, context, stored(subBlock, context.files(), true));
+    return members(subBlock, context, context.files());
+  }
+
+  public Members members(int subBlock, TaskContext context, FileSource source) {
+    return remaining(subBlock, context, stored(subBlock, source, true));
   }
 
   /** A sub-block's earlier keys, without any of its fields. */
-  EarlierKeys earlierKeys(int subBlock, TaskContext context) {
-    return remaining(subBlock, context, heads(subBlock, context)).earlierKeys();
+  EarlierKeys earlierKeys(int subBlock, TaskContext context, FileSource source) {
+    return remaining(subBlock, context, heads(subBlock, context, source)).earlierKeys();
+  }
+
+  /** Plans to read the {@link #heads} of all sub-blocks that this worker has not kept. */
+  void planHeads(TaskContext context, SubBlockReads reads) {
+    IntStream.range(0, slices.size())
+        .filter(subBlock -> !context.kept().has(wholeName(subBlock), Members.class))
+        .forEach(subBlock -> reads.plan(this, subBlock, false));
+  }
+
+  void planAll(SubBlockReads reads, boolean withFields) {
+    IntStream.range(0, slices.size()).forEach(subBlock -> reads.plan(this, subBlock, withFields));
   }
 
   /** All stored members without their fields. A worker keeps those for later rounds. */
-  Members heads(int subBlock, TaskContext context) {
+  Members heads(int subBlock, TaskContext context, FileSource source) {
     return context
         .kept()
         .get(
             wholeName(subBlock),
             Members.class,
-            () -> stored(subBlock, context.files(), false),
+            () -> stored(subBlock, source, false),
             members -> 1 + members.heapBytes() + 4L * members.size());
   }
 
@@ -81,7 +97,7 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
   Members stored(int subBlock, FileSource source, boolean withFields) {
     int[] places = slices.get(subBlock);
     List<Members> read = new ArrayList<>();
-    for (byte[] slice : read(subBlock, source, withFields)) {
+    for (byte[] slice : source.readAll(ranges(subBlock, withFields))) {
       read.add(Members.unpack(slice, places[4 * read.size() + 2]));
     }
     return read.size() == 1 ? read.getFirst() : Members.concatenate(read);
@@ -91,13 +107,13 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
     return stored.without(BitSet.valueOf(gone.get(subBlock))).withSources(RunJob.sources(context));
   }
 
-  private List<byte[]> read(int subBlock, FileSource source, boolean withFields) {
+  List<FileRange> ranges(int subBlock, boolean withFields) {
     int[] places = slices.get(subBlock);
     List<FileRange> ranges = new ArrayList<>();
     for (int at = 0; at < places.length; at += 4) {
       int length = places[at + 2] + (withFields ? places[at + 3] : 0);
       ranges.add(new FileRange(files.get(places[at]), places[at + 1], length));
     }
-    return source.readAll(ranges);
+    return ranges;
   }
 }

@@ -22,13 +22,16 @@ public record TileCountWork(
 
   @Override
   public Summary run(TaskContext context) {
+    SubBlockReads reads = new SubBlockReads(context);
+    rows.planHeads(context, reads);
+    columns.planHeads(context, reads);
     List<EarlierKeys> left =
         IntStream.range(0, rows.slices().size())
-            .mapToObj(row -> rows.earlierKeys(row, context))
+            .mapToObj(row -> rows.earlierKeys(row, context, reads))
             .toList();
     LongArrayList tiles = new LongArrayList();
     for (int column = firstColumn; column < firstColumn + columns.slices().size(); column++) {
-      EarlierKeys right = columns.earlierKeys(column - firstColumn, context);
+      EarlierKeys right = columns.earlierKeys(column - firstColumn, context, reads);
       for (int row = firstRow; row < firstRow + left.size() && row <= column; row++) {
         if (!mix.meet(row, column)) {
           continue;

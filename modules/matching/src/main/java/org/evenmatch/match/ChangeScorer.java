@@ -14,6 +14,7 @@ import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SubBlockFiles;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.Histogram;
@@ -113,8 +114,8 @@ final class ChangeScorer {
   }
 
   /** A stored sub-block as columns, which this worker keeps prepared for later rounds. */
-  TileScorer.Side stored(SubBlockFiles subBlocks, int subBlock) {
-    PreparedMembers members = PreparedMembers.of(context, subBlocks, subBlock);
+  TileScorer.Side stored(SubBlockFiles subBlocks, int subBlock, FileSource files) {
+    PreparedMembers members = PreparedMembers.of(context, subBlocks, subBlock, files);
     return new TileScorer.Side(
         members.ids(),
         members.earlierKeys(RunJob.sources(context)),

@@ -99,7 +99,8 @@ public record LocalRunner(
   }
 
   private Finished play(String id, Flow flow, Listener listener) {
-    try (LocalFlowContext context = new LocalFlowContext(this, id, listener, new RunCache(budget))) {
+    try (LocalFlowContext context =
+        new LocalFlowContext(this, id, listener, new RunCache(budget))) {
       Flow.Commit commit = flow.run(context);
       Object result = Wire.decode(Wire.encode(commit.result()), commit.result().getClass());
       return context.finish(new Flow.Commit(result, commit.keep(), commit.lists()));

@@ -95,6 +95,11 @@ public final class RunCache implements ValueCache {
     return waitingThrough(Runnable::run).get(name, type, loader, bytes);
   }
 
+  @Override
+  public synchronized boolean has(String name, Class<?> type) {
+    return entries.containsKey(new Key(NO_RUN, type.getName(), name));
+  }
+
   /**
    * The values that belong to no run, for a task. It must give up its right to compute while it
    * waits, because the task that loads the value needs that right again after each read.
@@ -105,6 +110,11 @@ public final class RunCache implements ValueCache {
       public <T> T get(String name, Class<T> type, Supplier<T> loader, ToLongFunction<T> bytes) {
         Key key = new Key(NO_RUN, type.getName(), name);
         return type.cast(RunCache.this.get(key, loader, bytes, waiting));
+      }
+
+      @Override
+      public boolean has(String name, Class<?> type) {
+        return RunCache.this.has(name, type);
       }
 
       @Override
