@@ -69,7 +69,7 @@ class RoundWaitsTest {
   void theJob() {
     List<Counted> runs = rounds.stream().map(Round::job).toList();
     assertAtMost(runs, Counted::stages, 8, 9);
-    assertAtMost(runs, Counted::reads, 18, 38);
+    assertAtMost(runs, Counted::reads, 11, 14);
   }
 
   @Test

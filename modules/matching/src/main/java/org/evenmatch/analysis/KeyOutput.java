@@ -71,7 +71,7 @@ final class KeyOutput {
             list(ids, keys, row, firstVersion + first + row, false);
           }
           Column[] compared = prepared.compared();
-          statistics.add(ids.rows(), compared, prepared);
+          statistics.add(ids, compared, prepared);
           entries.write(ids, compared, prepared, NO_KEYS);
         });
     return keyed[0];

@@ -14,6 +14,7 @@ import org.evenmatch.score.measure.Decimals;
  * What a job can use of some records.
  *
  * @param keyless the records without any key
+ * @param keylessBySource where those are
  * @param keyed for each blocking rule, the records that it gives a key
  * @param missing for each compared field, the records without a value
  * @param notNumbers for each compared field with a {@code within} level, the values it cannot read
@@ -23,6 +24,7 @@ import org.evenmatch.score.measure.Decimals;
 public record RecordStatistics(
     long records,
     long keyless,
+    KeylessCounts keylessBySource,
     long[] keyed,
     long[] missing,
     long[] notNumbers,
@@ -40,6 +42,7 @@ public record RecordStatistics(
     return new RecordStatistics(
         records + sign * other.records,
         keyless + sign * other.keyless,
+        keylessBySource.add(other.keylessBySource, sign),
         sum(keyed, other.keyed, sign),
         sum(missing, other.missing, sign),
         sum(notNumbers, other.notNumbers, sign),
@@ -61,6 +64,7 @@ public record RecordStatistics(
     private final long[] keyed;
     private final long[] missing;
     private final long[] notNumbers;
+    private final KeylessCounts.Counter keylessBySource = new KeylessCounts.Counter();
     private long records;
     private long keyless;
     private long truncated;
@@ -80,13 +84,17 @@ public record RecordStatistics(
       }
     }
 
-    void add(int rows, Column[] fields, PreparedChunk prepared) {
+    void add(Column ids, Column[] fields, PreparedChunk prepared) {
+      int rows = ids.rows();
       Keys all = prepared.keys();
       truncated += prepared.truncatedRows();
       undated += prepared.undatedRows();
       records += rows;
       for (int row = 0; row < rows; row++) {
-        keyless += all.rowStarts()[row] == all.rowStarts()[row + 1] ? 1 : 0;
+        if (all.rowStarts()[row] == all.rowStarts()[row + 1]) {
+          keyless++;
+          keylessBySource.add(ids, row);
+        }
       }
       for (int field = 0; field < fields.length; field++) {
         missing[field] += countMissing(fields[field]);
@@ -98,7 +106,15 @@ public record RecordStatistics(
     }
 
     RecordStatistics result() {
-      return new RecordStatistics(records, keyless, keyed, missing, notNumbers, truncated, undated);
+      return new RecordStatistics(
+          records,
+          keyless,
+          keylessBySource.result(),
+          keyed,
+          missing,
+          notNumbers,
+          truncated,
+          undated);
     }
 
     private static int countMissing(Column field) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.KeylessCounts;
 import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
@@ -22,6 +23,7 @@ import org.evenmatch.match.layer.FileLists;
 import org.evenmatch.table.LayeredTable;
 import org.evenmatch.table.SortedTable;
 import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a later job stores of its {@link StoredAnalysis}: only what differs from a <i>base</i>,
@@ -38,7 +40,8 @@ record AnalysisHead(
     List<Key> moreKeys,
     Layers rows,
     Layers keys,
-    long nextNumber) {
+    long nextNumber,
+    @Nullable KeylessCounts keyless) {
   static final int VERSION = 2;
 
   /** Blocks go onto a shelf once they have so many slices. */
@@ -103,7 +106,8 @@ record AnalysisHead(
       }
       List<Key> more = next.bigKeys().subList(base.big().size(), next.big().size());
       AnalysisHead saved =
-          new AnalysisHead(head.base, shelves, blocks, more, rows, keys, tables.nextNumber());
+          new AnalysisHead(
+              head.base, shelves, blocks, more, rows, keys, tables.nextNumber(), next.keyless());
       return lists.add(StoredAnalysis.save(flow.sink(), VERSION, saved), saved);
     }
   }
@@ -113,7 +117,8 @@ record AnalysisHead(
     Object stored = decoded(files, cache, file);
     if (stored instanceof StoredAnalysis whole) {
       Layers none = new Layers(0, List.of());
-      AnalysisHead head = new AnalysisHead(file, List.of(), List.of(), List.of(), none, none, 0);
+      AnalysisHead head =
+          new AnalysisHead(file, List.of(), List.of(), List.of(), none, none, 0, null);
       return Optional.of(new Opened(head, whole, whole));
     }
     if (!(stored instanceof AnalysisHead head)) {
@@ -130,7 +135,8 @@ record AnalysisHead(
             base.numberedKeys(),
             List.copyOf(blocks.values()),
             head.tablesOver(base),
-            base.leastTiles());
+            base.leastTiles(),
+            head.keyless);
     return Optional.of(new Opened(head, base, whole));
   }
 

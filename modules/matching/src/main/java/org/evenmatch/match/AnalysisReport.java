@@ -3,6 +3,7 @@ package org.evenmatch.match;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import org.evenmatch.analysis.KeylessCounts;
 import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.ShardCounts;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +102,12 @@ public record AnalysisReport(
         undated);
   }
 
-  /** What it says of the records. */
-  RecordStatistics statistics() {
+  /** What it says of the records, with the counts that only a {@link StoredAnalysis} keeps. */
+  RecordStatistics statistics(KeylessCounts keylessBySource) {
     return new RecordStatistics(
         records,
         Objects.requireNonNullElse(keyless.records, records),
+        keylessBySource,
         rules.stream().mapToLong(Rule::records).toArray(),
         fields.stream().mapToLong(Field::missing).toArray(),
         fields.stream().mapToLong(Field::notNumbers).toArray(),

@@ -31,15 +31,15 @@ final class AnalysisReportBuilder {
   }
 
   AnalysisReport build() {
-    RecordStatistics all = statistics(ChangeKind.CAME);
+    RecordStatistics all = statistics(plan, ChangeKind.CAME);
     return build(all, plan.pairs(), largest(), KeylessSources.of(snapshot, plan, all.keyless()));
   }
 
   /** Adds a change round to its parent's findings. */
-  AnalysisReport after(FlowContext flow, AnalysisReport parent, SnapshotChanges changes) {
-    RecordStatistics came = statistics(ChangeKind.CAME);
-    RecordStatistics all = parent.statistics().plus(came).minus(statistics(ChangeKind.WENT));
-    boolean cameKeyed = came.keyless() == 0;
+  AnalysisReport after(
+      FlowContext flow, AnalysisReport parent, RecordStatistics before, SnapshotChanges changes) {
+    RecordStatistics all = statistics(plan, before);
+    boolean cameKeyed = statistics(plan, ChangeKind.CAME).keyless() == 0;
     return build(
         all,
         parent.pairs() + plan.pairs(),
@@ -47,7 +47,12 @@ final class AnalysisReportBuilder {
         KeylessSources.after(flow, parent.keyless(), all, cameKeyed, snapshot, changes));
   }
 
-  private RecordStatistics statistics(ChangeKind kind) {
+  /** Those of the snapshot, from those before the plan's changes. */
+  static RecordStatistics statistics(JobPlan plan, RecordStatistics before) {
+    return before.plus(statistics(plan, ChangeKind.CAME)).minus(statistics(plan, ChangeKind.WENT));
+  }
+
+  static RecordStatistics statistics(JobPlan plan, ChangeKind kind) {
     return IntStream.range(0, plan.parts().size())
         .filter(part -> plan.parts().get(part).kind() == kind)
         .mapToObj(part -> plan.round().sent().get(part).summary().records())

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.LiveVersions;
+import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.ChangeScope;
@@ -75,6 +76,7 @@ record ChangeRound(
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
     double rows = Math.max(1, snapshot.rows());
+    RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;
     try {
       breakEven.forecast(parent.leastTiles(), versions / rows, partners.hits());
@@ -104,8 +106,10 @@ record ChangeRound(
               flow,
               job,
               input,
-              plan -> new AnalysisReportBuilder(plan, snapshot).after(flow, found, diff.batches()),
-              parent::after);
+              plan ->
+                  new AnalysisReportBuilder(plan, snapshot)
+                      .after(flow, found, before, diff.batches()),
+              (plan, saved) -> parent.after(plan, saved, before));
     } catch (FullJobNeeded needed) {
       partners.release();
       throw needed;

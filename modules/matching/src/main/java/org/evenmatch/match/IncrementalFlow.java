@@ -144,7 +144,7 @@ public record IncrementalFlow(
         AnalysisHead.open(flow.files(), flow.kept(), saved.file())
             .orElseThrow(() -> new FullJobNeeded("another release ran " + parent.id()));
     StoredAnalysis analysis = stored.whole();
-    if (analysis.tables() == null) {
+    if (analysis.tables() == null || analysis.keyless() == null) {
       throw new FullJobNeeded(parent.id() + " has kept no tables");
     }
     if (full.job().acrossSources() && !LinkedSources.agree(parent.snapshot(), full.snapshot())) {
@@ -167,7 +167,7 @@ public record IncrementalFlow(
           KeylessSources.after(
               flow,
               found().keyless(),
-              found().statistics(),
+              found().statistics(analysis.keyless()),
               true,
               full.snapshot(),
               changes.batches());

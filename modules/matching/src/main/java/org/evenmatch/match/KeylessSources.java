@@ -62,7 +62,7 @@ final class KeylessSources {
 
   /**
    * Those of a later job. It reads only groups that may have lost their last key, and that are
-   * small enough for all their records to lack one.
+   * small enough for all their records to lack one. Mostly there are none.
    *
    * @param records of the whole snapshot
    * @param cameKeyed whether every version that came has a key
@@ -79,8 +79,7 @@ final class KeylessSources {
     }
     KeylessSuspects suspects = new KeylessSuspects(snapshot, before, cameKeyed, changes);
     Set<String> keyless = new HashSet<>(suspects.stillKeyless());
-    BitSet open =
-        KeyWitnesses.unproved(flow, snapshot.batches(), suspects.batches(records.keyless()));
+    BitSet open = KeyWitnesses.unproved(flow, snapshot.batches(), suspects.batches(records));
     List<Group> unknown = settle(flow, snapshot, open);
     if (!unknown.isEmpty()) {
       read(flow, unknown, keyless);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
@@ -87,23 +88,27 @@ final class KeylessSuspects {
         .toList();
   }
 
-  /** The positions of the batches to read, if at most so many records lack a key. */
-  BitSet batches(long keylessAtMost) {
+  /** The positions of the batches to read. */
+  BitSet batches(RecordStatistics records) {
     // A batch's name is its position, which may have shifted.
     boolean allUnnamed =
         !areAllNamed() || !before.names().stream().allMatch(KeylessSuspects::isSource);
     long unnamedEntries = unnamed.stream().mapToLong(KeylessSuspects::entries).sum();
+    Set<String> sources = new HashSet<>();
+    leastLive.forEach(
+        (source, live) -> {
+          if (Math.max(1, live - unnamedEntries) <= records.keylessBySource().atMostIn(source)) {
+            sources.add(source);
+          }
+        });
     BitSet suspects = new BitSet();
     long later = 0;
     for (int at = batches.size() - 1; at >= 0; at--) {
       Batch batch = batches.get(at);
       String source = batch.source();
       if (source != null) {
-        suspects.set(
-            at,
-            doubtful.contains(source)
-                && leastLive.getOrDefault(source, 0L) - unnamedEntries <= keylessAtMost);
-      } else if (batch.rows() - batch.displaced() - later <= keylessAtMost) {
+        suspects.set(at, sources.contains(source));
+      } else if (batch.rows() - batch.displaced() - later <= records.keyless()) {
         suspects.set(at, allUnnamed || changed.stream().anyMatch(batch::overlaps));
       }
       later += batch.replaces() ? Batch.MAX_ROWS : entries(batch);

@@ -13,8 +13,11 @@ import org.evenmatch.analysis.EntryCode;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
+import org.evenmatch.analysis.KeylessCounts;
+import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.SubBlock;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Wire;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables null before format 8, and for a job that keeps none
  * @param leastTiles the blocks that the last full job scored as tiles, and that a change round
  *     scores pair by pair
+ * @param keyless null before format 8
  */
 @JsonIgnoreProperties("hashes") // Formats 6 and 7 listed the hashes of keys.
 public record StoredAnalysis(
@@ -47,7 +51,8 @@ public record StoredAnalysis(
     int numberedKeys,
     List<StoredBlock> blocks,
     @Nullable JobTables tables,
-    @Nullable BlockTotals leastTiles)
+    @Nullable BlockTotals leastTiles,
+    @Nullable KeylessCounts keyless)
     implements FileList {
   /** It rises with the layout of this record, of sub-blocks and of the code. */
   static final int VERSION = 1;
@@ -61,11 +66,12 @@ public record StoredAnalysis(
         layout.big().size(),
         plan.blocks().stream().map(SplitBlock::remaining).filter(StoredBlock::holdsAll).toList(),
         tables,
-        plan.small().owning(plan.small().costs().tileSize(), SizeClass.SMALL + 1));
+        plan.small().owning(plan.small().costs().tileSize(), SizeClass.SMALL + 1),
+        AnalysisReportBuilder.statistics(plan, ChangeKind.CAME).keylessBySource());
   }
 
   /** That of a change round which has built on this one. */
-  StoredAnalysis after(JobPlan plan, @Nullable JobTables next) {
+  StoredAnalysis after(JobPlan plan, @Nullable JobTables next, RecordStatistics before) {
     Map<Key, StoredBlock> all = blocksByKey();
     plan.blocks().forEach(block -> all.replace(block.key(), block.remaining()));
     return new StoredAnalysis(
@@ -74,7 +80,8 @@ public record StoredAnalysis(
         numberedKeys,
         List.copyOf(all.values()),
         next,
-        leastTiles);
+        leastTiles,
+        AnalysisReportBuilder.statistics(plan, before).keylessBySource());
   }
 
   /** The same, after layers of the table of keys have been merged. */
@@ -82,7 +89,7 @@ public record StoredAnalysis(
     JobTables old = Objects.requireNonNull(tables);
     JobTables merged =
         new JobTables(old.rows(), old.code(), keys, old.nextNumber(), old.numbered());
-    return new StoredAnalysis(code, big, numberedKeys, blocks, merged, leastTiles);
+    return new StoredAnalysis(code, big, numberedKeys, blocks, merged, leastTiles, keyless);
   }
 
   /** The same, with other sub-blocks for the members of some blocks. */
@@ -90,7 +97,7 @@ public record StoredAnalysis(
     Map<Key, StoredBlock> all = blocksByKey();
     changed.forEach(block -> all.replace(block.key(), block));
     return new StoredAnalysis(
-        code, big, numberedKeys, List.copyOf(all.values()), tables, leastTiles);
+        code, big, numberedKeys, List.copyOf(all.values()), tables, leastTiles, keyless);
   }
 
   /** One copy of its files, but for those with ranks, which the result has too. */

@@ -31,9 +31,20 @@ class KeyWitnessesTest {
   @TempDir Path scratch;
 
   @Test
-  void aDeletionDoesNotReadTheIdsOfItsSource() {
-    RoundNights nights = begin(_ -> KEYED);
+  void aDeletionFromASourceWithFewKeylessRecordsReadsNothing() {
+    RoundNights nights = begin(row -> row % 4 == 1 ? KEYLESS : KEYED);
+    nights.load("s", rows("s", IntStream.of(0, 7), _ -> Optional.empty()));
+    assertThat(nights.next(flows).findings().keyless().names()).doesNotContain(NAME);
+    assertThat(nights.stages).doesNotContain("change-witnesses", "keyless-settle");
+  }
 
+  /** A batch without a source may have ended any of its rows, as far as their counts tell. */
+  @Test
+  void aDeletionDoesNotReadTheIdsOfItsSource() {
+    RoundNights nights = new RoundNights(Shape.PLAIN, new Random(3), 20, files, scratch);
+    nights.load(null, rows("r", IntStream.range(0, 60), _ -> KEYED));
+    nights.load("s", rows("s", IntStream.range(0, 40), row -> row == 39 ? KEYLESS : KEYED));
+    nights.first(flows, keys -> keys);
     nights.load("s", rows("s", IntStream.of(0, 7), _ -> Optional.empty()));
 
     assertThat(nights.next(flows).findings().keyless().names()).doesNotContain(NAME);
