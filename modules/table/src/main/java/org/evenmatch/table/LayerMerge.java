@@ -1,5 +1,7 @@
 package org.evenmatch.table;
 
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FetchedRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,10 +92,20 @@ public record LayerMerge(List<SortedTable> layers, TableLayout format) {
         format.layering() == TableLayout.Layering.ADD
             ? new SummedRows(newRows, RowCursor.of(List.of()))
             : newRows;
+    FileSource fetched = new FetchedRanges(files, piecesInside(span));
     RowCursor rows =
         LayeredTable.combine(
-            format, top, layers, LayeredTable.reader(files, WantedKeys.of(span), layers));
+            format, top, layers, LayeredTable.reader(fetched, WantedKeys.of(span), layers));
     return format.layer() ? rows : LayeredTable.settled(format, rows);
+  }
+
+  private List<FileRange> piecesInside(HashSpan span) {
+    return layers.stream()
+        .flatMap(layer -> layer.within(span).pieces().stream())
+        .filter(piece -> span.holds(piece.outline().hashes().first()))
+        .filter(piece -> span.holds(piece.outline().hashes().last()))
+        .map(SortedTable.Piece::range)
+        .toList();
   }
 
   /** Up to so many spans of about equal rows, which cover all keys. They are cut between pieces. */

@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue.index;
 
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FetchedRanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,6 +28,9 @@ record SavePostings(List<Segment> segments) implements Work<SavePostings.Saved> 
     long most = Math.min(MOST_POSTINGS, context.memory() / HEAP_BYTES_EACH);
     FileSink sink = context.sink();
     List<Outline> saved = new ArrayList<>();
+    FileSource files =
+        new FetchedRanges(
+            context.files(), segments.stream().map(each -> each.part().range()).toList());
     LongArrayList postings = new LongArrayList();
     for (Iterator<Segment> left = segments.iterator(); left.hasNext(); ) {
       int count = 0;
@@ -33,7 +38,7 @@ record SavePostings(List<Segment> segments) implements Work<SavePostings.Saved> 
       while (left.hasNext() && count < PostingsFile.MOST_UNITS && postings.size() <= most) {
         int unit = count++;
         WordTerms.forEach(
-            context.files(), left.next(), term -> postings.add(PostingsFile.posting(term, unit)));
+            files, left.next(), term -> postings.add(PostingsFile.posting(term, unit)));
         context.progress(0);
       }
       byte[] file = PostingsFile.encode(postings);

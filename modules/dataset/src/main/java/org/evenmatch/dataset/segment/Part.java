@@ -1,5 +1,6 @@
 package org.evenmatch.dataset.segment;
 
+import org.evenmatch.files.FileRange;
 import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.files.FileRef;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public record Part(FileRef file, @Nullable Extent extent) {
   public int size() {
     return extent == null ? file.size() : extent.size();
+  }
+
+  public FileRange range() {
+    return new FileRange(file, extent == null ? 0 : extent.offset(), size());
   }
 
   /** The same without the file's holders, as data sets list it. */

@@ -1,5 +1,8 @@
 package org.evenmatch.entity.component;
 
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FetchedRanges;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -17,8 +20,12 @@ public final class SectionReader {
       List<MaskedFile> files,
       LongPredicate wanted,
       Consumer<ResultFile.Section> sections) {
+    FileSource source =
+        new FetchedRanges(
+            context.files(),
+            files.stream().map(it -> new FileRange(it.file(), 0, it.file().size())).toList());
     for (MaskedFile file : files) {
-      for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
+      for (ResultFile.Section section : ResultFile.read(source, file).sections()) {
         context.progress(0);
         if (section.pages().stream().anyMatch(page -> page.select(wanted) != null)) {
           sections.accept(section);

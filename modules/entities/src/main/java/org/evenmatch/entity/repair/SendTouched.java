@@ -1,7 +1,7 @@
 package org.evenmatch.entity.repair;
 
+import org.evenmatch.files.FetchedRanges;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -52,7 +52,10 @@ public record SendTouched(
     for (SnapshotPart part : versions) {
       part.read(
           context,
-          Set.of(),
+          new FetchedRanges(
+              context.files(),
+              part.pieces().stream().map(piece -> piece.segment().part().range()).toList()),
+          _ -> false,
           chunk -> {
             List<ByteSlice> ids = slices(chunk.ids(), IntStream.range(0, chunk.rows()));
             ids.forEach(id -> send.accept(Touched.Cause.CHANGED, List.of(id)));
