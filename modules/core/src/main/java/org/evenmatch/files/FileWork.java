@@ -30,6 +30,12 @@ public interface FileWork<A extends Packed> extends Packed {
       return ValueCache.NONE;
     }
 
+    /** A source's {@linkplain FileSource#holders holders}, or else this thread. */
+    static Runner of(FileSource files) {
+      Runner holders = files.holders();
+      return holders != null ? holders : here(files);
+    }
+
     static Runner here(FileSource files) {
       return here(files, ValueCache.NONE);
     }

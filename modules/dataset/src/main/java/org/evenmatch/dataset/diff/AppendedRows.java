@@ -38,7 +38,7 @@ public record AppendedRows(
   /** The flow holds their hashes, and may log the place of each. */
   private static final int MOST_ENTRIES = 65_536;
 
-  private static final double LEAST_TASK_NANOS = 20e6;
+  private static final double LEAST_TASK_NANOS = 50e6;
   private static final int MOST_PER_PART = 4096;
 
   /** New batches that share no id with other groups, and the earlier batches that may. */
@@ -136,9 +136,13 @@ public record AppendedRows(
       List<List<IdHash>> named,
       List<RewrittenRange> ranges,
       List<SegmentRows> came) {
+    List<List<Batch>> met =
+        IntStream.range(0, groups.size())
+            .mapToObj(at -> FindEarlierRows.Part.meeting(named.get(at), groups.get(at).below))
+            .toList();
     double total =
         IntStream.range(0, groups.size())
-                .mapToDouble(at -> nanos(groups.get(at), named.get(at).size()))
+                .mapToDouble(at -> nanos(met.get(at), named.get(at).size()))
                 .sum()
             + ranges.stream().mapToDouble(RewrittenRange::nanos).sum();
     if (total == 0 && ranges.isEmpty()) {
@@ -154,7 +158,7 @@ public record AppendedRows(
     for (int at = 0; at < groups.size(); at++) {
       List<IdHash> ids = named.get(at);
       // Each part reads the small indexes again.
-      double divisible = nanos(groups.get(at), ids.size()) - nanos(groups.get(at), 1);
+      double divisible = nanos(met.get(at), ids.size()) - nanos(met.get(at), 1);
       int size =
           Math.clamp(Math.ceilDiv(ids.size(), 1 + (long) (divisible / each)), 1, MOST_PER_PART);
       for (int first = 0; first < ids.size(); first += size) {
@@ -164,7 +168,7 @@ public record AppendedRows(
       }
     }
     ToLongFunction<FindEarlierRows.Part> cost =
-        part -> (long) nanos(groups.get(part.group()), part.ids().size());
+        part -> (long) nanos(met.get(part.group()), part.ids().size());
     Placement placement = new Placement(flow.workers(), (long) total);
     List<Task<FindEarlierRows.Found>> tasks = new ArrayList<>();
     for (List<FindEarlierRows.Part> run : FileShares.runsOf(parts, cost, (long) each)) {
@@ -199,8 +203,8 @@ public record AppendedRows(
     return went;
   }
 
-  private static double nanos(Group group, int ids) {
-    return FindEarlierRows.NANOS_PER_PROBE
-        * group.below.stream().mapToLong(batch -> FindEarlierRows.probes(batch, ids)).sum();
+  private static double nanos(List<Batch> batches, int ids) {
+    return FindEarlierRows.NANOS_PER_SEARCH
+        * batches.stream().mapToLong(batch -> FindEarlierRows.probes(batch, ids)).sum();
   }
 }

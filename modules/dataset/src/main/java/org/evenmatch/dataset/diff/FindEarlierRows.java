@@ -1,18 +1,17 @@
 package org.evenmatch.dataset.diff;
 
+import org.evenmatch.files.FileWork;
+import org.evenmatch.files.FileRef;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Packed;
-import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IdHash;
@@ -23,16 +22,20 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /**
- * Finds the live rows of some ids through the indexes of their batches. Each read may be a call, so
- * many are under way at once.
+ * Finds the live rows of some ids through the indexes of their batches. The holders of the
+ * indexes are asked, all at once.
  */
 record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> {
   static final double NANOS_PER_PROBE = 300_000;
+
+  /** The same for a {@link Search}, of which many share a call. */
+  static final double NANOS_PER_SEARCH = 80_000;
 
   /** A look-up costs about as much as passing so many entries. */
   private static final int ENTRIES_PER_PROBE = 2048;
 
   static final int PROBES_AT_ONCE = 32;
+  private static final int ASKED_AT_ONCE = 4096;
 
   /** The fences of a large index, or all of a small one, which the next round needs again. */
   private static final int SHARED_BYTES = 16 << 10;
@@ -53,6 +56,14 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
               .toList());
     }
 
+    /** Those of the batches that may have one of the ids. */
+    static List<Batch> meeting(List<IdHash> ids, List<Batch> batches) {
+      long[] hashes = ids.stream().mapToLong(IdHash::high).toArray();
+      return batches.stream()
+          .filter(batch -> batch.index().stream().anyMatch(file -> meets(file, hashes)))
+          .toList();
+    }
+
     private static boolean meets(IndexFile file, long[] hashes) {
       int at = Arrays.binarySearch(hashes, file.firstHash());
       return at >= 0 || (-at - 1 < hashes.length && hashes[-at - 1] <= file.lastHash());
@@ -62,7 +73,40 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
   /** For each live row its group, its batch and its position. */
   record Found(int[] rows) implements Packed {}
 
-  private record Probe(int part, int batch, HashRange range) {}
+  private record Probe(int part, int batch, Search search) {}
+
+  /** For each id that was found, its place among those asked and its entry's position. */
+  record Positions(int[] pairs) implements Packed {}
+
+  /** Finds the last entry that one batch has of each of some ascending ids. */
+  record Search(List<IndexFile> index, List<IdHash> ids) implements FileWork<Positions> {
+    @Override
+    public FileRef file() {
+      return index.getFirst().file();
+    }
+
+    @Override
+    public Positions run(FileSource files) {
+      IntArrayList pairs = new IntArrayList();
+      IndexMerge.run(
+          sharingSmallReads(files),
+          List.of(index),
+          new HashRange(ids.getFirst().high(), ids.getLast().high()),
+          (id, _, position, latest) -> {
+            int place = latest ? Collections.binarySearch(ids, id) : -1;
+            if (place >= 0) {
+              pairs.add(place);
+              pairs.add(position);
+            }
+          });
+      return new Positions(pairs.toIntArray());
+    }
+
+    @Override
+    public Class<Positions> answerType() {
+      return Positions.class;
+    }
+  }
 
   /** About how many reads it takes to find so many ids in a batch. */
   static long probes(Batch batch, int ids) {
@@ -78,30 +122,36 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
 
   @Override
   public Found run(TaskContext context) {
-    FileSource files = sharingSmallReads(context.files());
     List<Probe> probes = new ArrayList<>();
     for (int part = 0; part < parts.size(); part++) {
+      List<IdHash> ids = parts.get(part).ids;
       for (int batch = 0; batch < parts.get(part).indexes.size(); batch++) {
-        for (HashRange range : ranges(parts.get(part).ids, parts.get(part).indexes.get(batch))) {
-          probes.add(new Probe(part, batch, range));
+        List<IndexFile> index = parts.get(part).indexes.get(batch);
+        for (HashRange range : ranges(ids, index)) {
+          List<IndexFile> some = range.filesOf(index);
+          if (!some.isEmpty()) {
+            probes.add(new Probe(part, batch, new Search(some, within(ids, range))));
+          }
         }
       }
     }
-    List<Map<IdHash, Integer>> found =
-        Parallel.map(probes, PROBES_AT_ONCE, probe -> find(files, probe));
-    context.progress(0);
+    List<Positions> found = new ArrayList<>();
+    FileWork.Runner holders = FileWork.Runner.of(context.files());
+    for (List<Probe> some : probes.stream().gather(Gatherers.windowFixed(ASKED_AT_ONCE)).toList()) {
+      found.addAll(holders.runAll(some.stream().map(Probe::search).toList()));
+      context.progress(0);
+    }
     Set<IdHash> settled = new HashSet<>();
     IntArrayList rows = new IntArrayList();
     for (int at = probes.size() - 1; at >= 0; at--) {
       Probe probe = probes.get(at);
-      found
-          .get(at)
-          .forEach(
-              (id, position) -> {
-                if (settled.add(id) && IndexFile.holdsRow(position)) {
-                  rows.addAll(IntList.of(parts.get(probe.part).group, probe.batch, position));
-                }
-              });
+      int[] pairs = found.get(at).pairs;
+      for (int pair = 0; pair < pairs.length; pair += 2) {
+        int position = pairs[pair + 1];
+        if (settled.add(probe.search.ids.get(pairs[pair])) && IndexFile.holdsRow(position)) {
+          rows.addAll(IntList.of(parts.get(probe.part).group, probe.batch, position));
+        }
+      }
     }
     return new Found(rows.toIntArray());
   }
@@ -124,19 +174,10 @@ record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> 
         .toList();
   }
 
-  /** The last entry that a batch has of each wanted id in a range. */
-  private Map<IdHash, Integer> find(FileSource files, Probe probe) {
-    Part part = parts.get(probe.part);
-    Map<IdHash, Integer> found = new LinkedHashMap<>();
-    IndexMerge.run(
-        files,
-        List.of(part.indexes.get(probe.batch)),
-        probe.range,
-        (id, _, position, latest) -> {
-          if (latest && Collections.binarySearch(part.ids, id) >= 0) {
-            found.put(id, position);
-          }
-        });
-    return found;
+  private static List<IdHash> within(List<IdHash> ids, HashRange range) {
+    return ids.stream()
+        .dropWhile(id -> id.high() < range.first())
+        .takeWhile(id -> id.high() <= range.last())
+        .toList();
   }
 }
