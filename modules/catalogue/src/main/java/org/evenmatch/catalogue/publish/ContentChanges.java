@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.dataset.Snapshot;
@@ -20,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records about their number
  */
-record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, long records) {
-  static final ContentChanges NONE = new ContentChanges(List.of(), 0);
+record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, ToLongFunction<DigestVersions.Versions> costs, long records) {
+  static final ContentChanges NONE = new ContentChanges(List.of(), _ -> 0, 0);
 
   /** In nanoseconds. */
-  private static final FileShares.Limits LIMITS = new FileShares.Limits(30_000_000, 1_000_000_000);
+  private static final FileShares.Limits LIMITS = new FileShares.Limits(60_000_000, 1_000_000_000);
 
   static ContentChanges of(FlowContext flow, PublishFlow.Previous previous, Snapshot snapshot) {
     List<DigestVersions.Versions> all = new ArrayList<>();
@@ -49,15 +50,11 @@ record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, lo
     if (all.isEmpty()) {
       return NONE;
     }
-    flow.expect(all.stream().mapToDouble(DigestVersions.Versions::nanos).sum());
+    ToLongFunction<DigestVersions.Versions> costs = DigestVersions.costs(all);
+    flow.expect(all.stream().mapToLong(costs).sum());
     return new ContentChanges(
-        FileShares.plan(
-            flow,
-            "content-shares",
-            all,
-            each -> each.piece().segment().file(),
-            DigestVersions.Versions::nanos,
-            LIMITS),
+        FileShares.plan(flow, "content-shares", all, DigestVersions.Versions::file, costs, LIMITS),
+        costs,
         Math.max(rows(all, true), rows(all, false)));
   }
 
@@ -84,7 +81,7 @@ record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, lo
                             share.worker(),
                             0,
                             share.items().stream()
-                                .mapToDouble(DigestVersions.Versions::nanos)
+                                .mapToLong(costs)
                                 .sum()))
                 .toList());
   }
