@@ -58,13 +58,16 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
   private static final double NANOS_PER_VERSION = 500;
 
   /** A touched record brings a few others, each with three look-ups and its normalizing. */
-  private static final double NANOS_PER_TOUCHED = 400_000;
+  private static final double NANOS_PER_TOUCHED = 120_000;
 
-  /** Dealing them out takes two more stages, which fewer do not repay. */
-  private static final long FEWEST_DEALT = 400;
+  /** Dealing them out takes two more stages and a walk, which fewer do not repay. */
+  private static final long FEWEST_DEALT = 2_000;
 
-  private static final long LEAST_PER_TASK = 100;
-  private static final long MOST_PER_TASK = 1_000;
+  /** Each task calls nearly all holders in each of its steps, so only a few may have less. */
+  private static final long TOUCHED_PER_TASK = 1_000;
+
+  private static final long LEAST_PER_TASK = 250;
+  private static final int MOST_SMALL_TASKS = 8;
   private static final int MOST_TASKS = 4096;
 
   /** The stages read all ids and matches, which costs as much as one touched record in so many. */
@@ -300,10 +303,10 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
         limits.repaired * Math.max(LEAST_NANOS, NANOS_PER_STORED * stored.records()));
   }
 
-  /** One for each thread, unless that leaves too few or too many to each. */
   private static int repairs(FlowContext flow, long touched) {
-    long even = Math.min(touched / LEAST_PER_TASK, Placement.threads(flow.workers()));
-    return Math.clamp(Math.max(even, touched / MOST_PER_TASK), 1, MOST_TASKS);
+    int threads = Math.min(MOST_SMALL_TASKS, Placement.threads(flow.workers()));
+    long small = Math.min(touched / LEAST_PER_TASK, threads);
+    return Math.clamp(Math.max(small, touched / TOUCHED_PER_TASK), 1, MOST_TASKS);
   }
 
   private static Stage<Long> group(

@@ -47,6 +47,9 @@ final class EditionStages {
   private final AssignIds.Targets targets;
   private final TableSaves saves;
 
+  /** Those of the touched entities. Unlike the saves, the stages before them merge no layers. */
+  private final long members;
+
   /** Null for a first publication. */
   private final @Nullable PublishedEntities earlier;
 
@@ -69,7 +72,7 @@ final class EditionStages {
     this.set = set;
     this.earlier = earlier;
     saves = new TableSaves(stages);
-    long members = PublishStages.sum(touched.stage());
+    members = PublishStages.sum(touched.stage());
     // Records that keep their first record lose their id only to as many that were regrouped.
     long changed = Math.min(members, 2 * touched.regrouped());
     records = TableSaves.Update.of(stages, touched.records(), changed);
@@ -168,9 +171,9 @@ final class EditionStages {
   }
 
   private Stage<Long> assign(long issue, List<Stage<?>> pairings) {
-    ShardRange members = touched.members();
-    List<PublishStages.Sent> inputs = new ArrayList<>(List.of(sent(touched.stage(), members)));
-    pairings.forEach(stage -> inputs.add(sent(stage, new ShardRange(0, members.count()))));
+    ShardRange shards = touched.members();
+    List<PublishStages.Sent> inputs = new ArrayList<>(List.of(sent(touched.stage(), shards)));
+    pairings.forEach(stage -> inputs.add(sent(stage, new ShardRange(0, shards.count()))));
     IdImport imported = earlier == null ? null : earlier.imported();
     long lastSerial =
         imports != null ? imports.lastSerial() : imported != null ? imported.lastSerial() : 0;
@@ -178,11 +181,12 @@ final class EditionStages {
         "assign",
         Long.class,
         inputs,
+        members,
         shard ->
             new AssignIds(
                 issue,
                 shard,
-                members,
+                shards,
                 pairings.size(),
                 imports != null,
                 lastSerial,
@@ -196,7 +200,7 @@ final class EditionStages {
             .map(stage -> sent(stage, SourceTally.PARTITION))
             .toList();
     return stages.receive(
-        "sum-sources", SourceTally.Totals.class, tallies, _ -> new SourceTally.Sum(tallies.size()));
+        "sum-sources", SourceTally.Totals.class, tallies, members, _ -> new SourceTally.Sum(tallies.size()));
   }
 
   private Changed addChanged(Stage<Long> assigned) {
@@ -211,6 +215,7 @@ final class EditionStages {
             "changes",
             Long.class,
             List.of(sent(touched.stage(), contents), sent(assigned, targets.changes())),
+            members + touched.edited(),
             shard ->
                 new CombineChanges(
                     contents.first() + shard, targets.changes().first() + shard, changes, ids));

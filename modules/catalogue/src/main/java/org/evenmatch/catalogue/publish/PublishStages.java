@@ -25,8 +25,8 @@ public final class PublishStages {
   /** A look-up costs as much as so many rows of a scan. */
   public static final int ROWS_PER_LOOK_UP = 40;
 
-  /** The same for a key that lies far from all others, and so takes calls of its own. */
-  private static final int ROWS_PER_CALL = 400;
+  /** The same for a key that lies far from all others, and so takes a share of a call. */
+  private static final int ROWS_PER_CALL = 100;
 
   /**
    * Each of them fetches from all of the stage before, so more soon cost more calls than they

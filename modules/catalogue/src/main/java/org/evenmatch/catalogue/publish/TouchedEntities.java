@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param contents the shards of the changes of content; null for a first publication
  * @param records the published ones, under their new ids
  * @param regrouped the number of regrouped records; see {@link FindRegrouped}
+ * @param edited about the number of records whose content may differ
  * @param digests the stage of {@link DigestVersions}, if any content may differ
  */
 record TouchedEntities(
@@ -28,6 +29,7 @@ record TouchedEntities(
     ShardRange members,
     @Nullable ShardRange contents,
     long regrouped,
+    long edited,
     LayeredTable records,
     LayeredTable entities,
     @Nullable Stage<ShapeSurvey.Counts> digests,
@@ -57,6 +59,7 @@ record TouchedEntities(
         members,
         null,
         records,
+        0,
         LayeredTable.EMPTY,
         LayeredTable.EMPTY,
         null,
@@ -163,6 +166,7 @@ record TouchedEntities(
         members,
         contents,
         regrouped,
+        versions.records(),
         RenamedRecords.over(table, renamed.entries()),
         published.entities(),
         digests,
@@ -171,6 +175,6 @@ record TouchedEntities(
 
   /** About how many keys each stage looks up. */
   static long keys(long candidates, ContentChanges versions) {
-    return KEYS_PER_RECORD * (candidates + versions.records());
+    return KEYS_PER_RECORD * Math.max(candidates, versions.records());
   }
 }

@@ -56,7 +56,11 @@ public record RepairRegions(
     int shards,
     Budget.Limits limits)
     implements Work<Long> {
-  private static final int RECORDS_AT_ONCE = 2048;
+  /** Each batch of regions waits for two look-ups, so one is as large as the memory allows. */
+  private static final int LEAST_AT_ONCE = 2048;
+
+  private static final int MOST_AT_ONCE = 16_384;
+  private static final int ROOM_PER_RECORD = 16 << 10;
   private static final int KEPT_BYTES = 150;
 
   /** So many times a region grows by only what must, and then by twice as many more each time. */
@@ -101,10 +105,11 @@ public record RepairRegions(
     }
 
     long run(EntityRowSender out) {
+      int atOnce = Math.clamp(limits.bytes() / ROOM_PER_RECORD, LEAST_AT_ONCE, MOST_AT_ONCE);
       List<List<Entity>> grown = regions.grow();
       for (int round = 0; !grown.isEmpty(); round++) {
         more = (1 << Math.clamp(round + 1L - CAREFUL_ROUNDS, 0, Short.SIZE)) - 1;
-        FileShares.runsOf(grown, region -> membersOf(region).count(), RECORDS_AT_ONCE)
+        FileShares.runsOf(grown, region -> membersOf(region).count(), atOnce)
             .forEach(this::joinAll);
         grown = regions.grow();
       }
