@@ -1,10 +1,10 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.analysis.change.ChangeScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.analysis.code.SentKeys;
@@ -262,7 +262,7 @@ final class EntryWriter {
 
   private void writeMember(int position) {
     int number = bigNumbers.getInt(position);
-    if (number >= layout.firstNewKey() && !isStored(number)) {
+    if (number >= layout.firstNewKey() && isGathered(number)) {
       int row = layout.rowOf(number, kind);
       makeMember(position);
       output.write(layout.bigPartition(row), entry.array(), 0, entry.size());
@@ -275,10 +275,9 @@ final class EntryWriter {
     }
   }
 
-  /** Whether a big key's stored sub-blocks have the record already. */
-  private boolean isStored(int number) {
-    return kind == ChangeKind.UNCHANGED
-        && Objects.requireNonNull(layout.changes()).isStored(number);
+  private boolean isGathered(int number) {
+    ChangeScope changes = layout.changes();
+    return changes == null || changes.gathers(number, kind);
   }
 
   /** Writes the record as one of the {@link KeptRecords}. */

@@ -14,7 +14,7 @@ import org.evenmatch.task.Task;
 /**
  * One pass over the input with one list of big keys: it has written all entries, and counted the
  * block distribution matrix. A job has one round, unless the sample missed a block that must be
- * split.
+ * split, or {@link StoredTiles} go first.
  *
  * @param sent the keys stage's tasks, one for each part
  */
@@ -24,6 +24,9 @@ record AnalysisRound(
     Stage<KeyWork.Summary> stage,
     List<Stage.Accepted<KeyWork.Summary>> sent,
     BlockDistributionMatrix matrix) {
+
+  /** The number of a change round's first pass, if that has only its stored blocks. */
+  static final int OF_STORED = 0;
 
   static AnalysisRound run(
       FlowContext flow, int number, List<PassInput.Source> parts, KeyLayout proposed) {
@@ -46,7 +49,11 @@ record AnalysisRound(
 
   private static String name(KeyLayout layout, String step, int number) {
     String prefix = layout.changes() == null ? "" : PassInput.CHANGE_PREFIX;
-    return prefix + (number == 1 ? step : step + "-" + number);
+    return prefix + switch (number) {
+      case OF_STORED -> "stored-" + step;
+      case 1 -> step;
+      default -> step + "-" + number;
+    };
   }
 
   Stream<KeyWork.Summary> summaries() {

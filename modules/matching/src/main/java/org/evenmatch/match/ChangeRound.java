@@ -40,6 +40,9 @@ record ChangeRound(
   /** See {@link ChangeScope#ofFew}. */
   private static final int FEW_IN = 200;
 
+  /** More versions take longer to prepare for a pass of the stored blocks than that pass saves. */
+  private static final int MOST_READ_TWICE = 2048;
+
   /**
    * The manifest is that of the new layer, and the findings count the whole snapshot.
    *
@@ -59,7 +62,7 @@ record ChangeRound(
     int[] sizes = parent.storedSizes();
     boolean[] stored = new boolean[sizes.length];
     IntStream.range(0, sizes.length).forEach(number -> stored[number] = sizes[number] >= 0);
-    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN);
+    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
     PlanResources asking = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "askers");
     Partners partners = new Partners(flow, asking, tables, live, changed, scope, sizes);
     LightCosts costs = LightCosts.of(job.model());
@@ -75,7 +78,8 @@ record ChangeRound(
                 + costs.nanos(partners.hits(), 0, partners.pairsAtMost()));
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
-    double rows = Math.max(1, snapshot.rows());
+    boolean storedFirst = versions <= MOST_READ_TWICE && partners.storedMembers() > 0;
+ double rows = Math.max(1, snapshot.rows());
     RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;
     try {
@@ -97,8 +101,7 @@ record ChangeRound(
                   diff.wentRecords(),
                   partners.postings(),
                   largeRows,
-                  resources),
-              scope,
+                  resources), storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
               parent.blocksByKey(),
               breakEven);
       pass =

@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.change.ChangeScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,6 +73,10 @@ record JobPlan(
     Planner planner = new Planner(resources.workers().size());
     List<TilePlan> tiles = new ArrayList<>();
     List<BlockSplitter> bigs = new ArrayList<>();
+    ChangeScope changes = input.changes();
+    if (changes != null && changes.blocks() == ChangeScope.Blocks.OTHERS) {
+      tiles.add(StoredTiles.start(flow, job, input, planner, workers, listener));
+    }
     for (BigKeys big = BigKeys.NONE; ; ) {
       KeyLayout layout =
           new KeyLayout(
@@ -83,7 +88,7 @@ record JobPlan(
               input.code(),
               input.tables() == null ? 0 : input.tables().shards(),
               input.changes());
-      AnalysisRound round = AnalysisRound.run(flow, tiles.size() + 1, parts, layout);
+      AnalysisRound round = AnalysisRound.run(flow, bigs.size() + 1, parts, layout);
       big = round.layout().big();
       if (tiles.isEmpty()) {
         flow.phase("plan");
@@ -101,7 +106,8 @@ record JobPlan(
       if (tiles.isEmpty() && input.breakEven() != null) {
         input.breakEven().check(flow, round, blocks);
       }
-      SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, blocks);
+      long tilePairs = planner.pairs() + blocks.stream().mapToLong(it -> it.block().owned()).sum();
+      SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, tilePairs);
       if (input.tables() != null) {
         input.tables().startKeys(round);
       }

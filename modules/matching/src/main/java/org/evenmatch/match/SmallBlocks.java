@@ -81,15 +81,14 @@ final class SmallBlocks {
   /**
    * Starts the exchange.
    *
-   * @param big the round's split blocks
+   * @param tilePairs those of the split blocks so far
    */
   SmallBlocks(
       FlowContext flow,
       AnalysisRound round,
       PlanResources resources,
       double[] speeds,
-      LightCosts costs,
-      List<SplitBlock> big) {
+      LightCosts costs, long tilePairs) {
     this.flow = flow;
     this.costs = costs;
     this.round = round;
@@ -99,7 +98,7 @@ final class SmallBlocks {
         Buckets.shards(
             bytes + keptBytes(),
             buckets,
-            leastShards(round, resources, big),
+            leastShards(round, resources, tilePairs),
             LEAST_ANSWER_BYTES * resources.workers().size());
     limits = GroupLimits.of(resources.taskMemory());
     int[] workerOf = workersOfShards(resources, shards);
@@ -143,8 +142,7 @@ final class SmallBlocks {
    * two tasks and a file that stays.
    */
   private static int leastShards(
-      AnalysisRound round, PlanResources resources, List<SplitBlock> big) {
-    long tilePairs = big.stream().mapToLong(block -> block.block().owned()).sum();
+      AnalysisRound round, PlanResources resources, long tilePairs) {
     return round.layout().changes() != null && tilePairs > TILES_DOMINATE * round.smallEntries()
         ? Math.clamp(Math.ceilDiv(round.smallEntries(), LEAST_ENTRIES), 1, resources.threads())
         : resources.threads();

@@ -118,6 +118,25 @@ class ChangeRoundTest {
     assertThat(nights.balance()).isLessThan(1.25);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, true", "1500, false"})
+  void theTilesOfStoredBlocksBeginBeforeFewRecordsPartnersAreFetched(int changes, boolean first) {
+    RoundNights nights = nights(Shape.PLAIN, new Random(changes), 6000);
+    LocalFlows flows = new LocalFlows(3, files);
+    nights.first(flows, keys -> keys);
+    Map<String, Version> before = nights.live;
+    nights.change(changes);
+    MatchPass pass = nights.next(flows);
+
+    assertThat(nights.stages.stream().filter(it -> it.matches("change-(stored-tiles|keys)")))
+        .containsExactlyElementsOf(
+            first ? List.of("change-stored-tiles", "change-keys") : List.of("change-keys"));
+    assertThat(nights.read(pass.manifest().sources()))
+        .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs());
+    assertThat(pass.gone().byScore())
+        .isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores().byScore());
+  }
+
   @Test
   void theUnchangedMembersOfAGiantDoNotTravel() {
     RoundNights nights = nights(Shape.PLAIN, new Random(2), 10);

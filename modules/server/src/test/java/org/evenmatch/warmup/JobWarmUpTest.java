@@ -62,7 +62,7 @@ class JobWarmUpTest {
         .contains("gather", "tiles", "late-entries", "light-early");
     assertThat(played.later().timeline())
         .map(RunEvent::text)
-        .contains("change-look-up", "change-retire", "change-tiles", "write-mask");
+        .contains("change-look-up", "change-stored-retire", "change-stored-tiles", "write-mask");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
   }
