@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,7 +52,7 @@ record ChangeRound(
   MatchPass run(FlowContext flow) {
     long versions = diff.cameRecords() + diff.wentRecords();
     flow.phase("analysis");
-    StoredAnalysis parent = this.parent.withBlocks(SubBlockJoins.run(flow, this.parent.blocks()));
+    Supplier<List<StoredBlock>> joining = SubBlockJoins.start(flow, parent.blocks());
     flow.expect(versions * LEAST_NANOS_PER_VERSION);
     RunJob.share(flow, yaml);
     JobTables tables = Objects.requireNonNull(parent.tables());
@@ -65,7 +66,8 @@ record ChangeRound(
     ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
     PlanResources asking = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "askers");
     Partners partners = new Partners(flow, asking, tables, live, changed, scope, sizes);
-    LightCosts costs = LightCosts.of(job.model());
+    StoredAnalysis joined = parent.withBlocks(joining.get());
+LightCosts costs = LightCosts.of(job.model());
     BreakEven breakEven = new BreakEven(found, costs);
     PlanResources resources =
         PlanResources.forChanges(
@@ -102,7 +104,7 @@ record ChangeRound(
                   partners.postings(),
                   largeRows,
                   resources), storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
-              parent.blocksByKey(),
+              joined.blocksByKey(),
               breakEven);
       pass =
           MatchPass.run(
@@ -112,7 +114,7 @@ record ChangeRound(
               plan ->
                   new AnalysisReportBuilder(plan, snapshot)
                       .after(flow, found, before, diff.batches()),
-              (plan, saved) -> parent.after(plan, saved, before));
+              (plan, saved) -> joined.after(plan, saved, before));
     } catch (FullJobNeeded needed) {
       partners.release();
       throw needed;

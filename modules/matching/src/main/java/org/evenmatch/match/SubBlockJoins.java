@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -46,8 +47,8 @@ final class SubBlockJoins {
 
   private SubBlockJoins() {}
 
-  /** Returns the blocks that it has changed. Mostly there are none, and no stage runs. */
-  static List<StoredBlock> run(FlowContext flow, List<StoredBlock> blocks) {
+  /** Starts to join, and gives the blocks that change. Mostly there are none, and no stage runs. */
+  static Supplier<List<StoredBlock>> start(FlowContext flow, List<StoredBlock> blocks) {
     long shortFiles =
         blocks.stream()
             .flatMap(block -> due(block, true).subBlocks().stream())
@@ -67,7 +68,7 @@ final class SubBlockJoins {
             .toList();
     return ofFiles || joins.stream().anyMatch(join -> join.count >= DUE_TO_START)
         ? join(flow, joins)
-        : List.of();
+        : List::of;
   }
 
   /** A run's sub-blocks stay together, so that the ranks of the others still hold. */
@@ -102,7 +103,7 @@ final class SubBlockJoins {
     return !subBlock.slices().isEmpty() && subBlock.slices().getFirst().file().size() < SHORT_BYTES;
   }
 
-  private static List<StoredBlock> join(FlowContext flow, List<Join> joins) {
+  private static Supplier<List<StoredBlock>> join(FlowContext flow, List<Join> joins) {
     List<List<Join>> bundles = Bundles.of(joins, Join::bytes, MOST_BYTES);
     List<FlowContext.Worker> workers = flow.workers();
     List<Task<JoinSubBlocksWork.Summary>> tasks = new ArrayList<>();
@@ -116,8 +117,12 @@ final class SubBlockJoins {
       String worker = workers.get(tasks.size() % workers.size()).id();
       tasks.add(new Task<>(new JoinSubBlocksWork(files), List.of(), worker, 0, cost));
     }
-    Iterator<Stage.Accepted<JoinSubBlocksWork.Summary>> done =
-        flow.submit("join-sub-blocks", JoinSubBlocksWork.Summary.class, tasks).await().iterator();
+    Stage<JoinSubBlocksWork.Summary> stage = flow.submit("join-sub-blocks", JoinSubBlocksWork.Summary.class, tasks);
+    return () -> joined(bundles, stage);
+  }
+
+  private static List<StoredBlock> joined(List<List<Join>> bundles, Stage<JoinSubBlocksWork.Summary> stage) {
+    Iterator<Stage.Accepted<JoinSubBlocksWork.Summary>> done = stage.await().iterator();
     List<StoredBlock> joined = new ArrayList<>();
     for (List<Join> bundle : bundles) {
       Stage.Accepted<JoinSubBlocksWork.Summary> task = done.next();
