@@ -83,7 +83,7 @@ class RoundWaitsTest {
   void thePublication() {
     List<Counted> runs = rounds.stream().map(Round::publication).toList();
     assertAtMost(runs, Counted::stages, 11, 11);
-    assertAtMost(runs, Counted::reads, 139, 156);
+    assertAtMost(runs, Counted::reads, 16, 20);
   }
 
   private static void assertAtMost(

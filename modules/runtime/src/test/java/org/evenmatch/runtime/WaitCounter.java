@@ -182,7 +182,7 @@ public final class WaitCounter {
   }
 
   private final class Remote implements FileSource, FileWork.Runner {
-    private void waitFor(Stream<FileRef> wanted) {
+    private synchronized void waitFor(Stream<FileRef> wanted) {
       waits += wanted.allMatch(file -> own.contains(file.name())) ? 0 : 1;
     }
 
@@ -193,7 +193,7 @@ public final class WaitCounter {
     }
 
     @Override
-    public byte[] readShared(FileRef file, int offset, int length) {
+    public synchronized byte[] readShared(FileRef file, int offset, int length) {
       return own.contains(file.name()) || cachedRanges.add(file.name() + " " + offset + " " + length)
           ? read(file, offset, length)
           : files.read(file, offset, length);

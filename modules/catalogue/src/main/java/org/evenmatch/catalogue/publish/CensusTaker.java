@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * EntityCensus}. It looks up only the rows that they replace.
  */
 final class CensusTaker extends RowCursor {
-  private static final int PROBES_AT_ONCE = 4_096;
+  private static final int PROBES_AT_ONCE = 16_384;
 
   /**
    * A shard before the update.
