@@ -1,5 +1,10 @@
 package org.evenmatch.table;
 
+import org.evenmatch.base.Waits;
+import org.evenmatch.base.Parallel;
+import java.util.function.Supplier;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import java.util.List;
 import java.util.function.Function;
@@ -127,16 +132,29 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
     return rows.stream().filter(row -> row.key().equals(key.key())).map(KeyedRow::value);
   }
 
-  /** The layers under the one that has the key are not read. */
+  /**
+   * Each layer may take a few calls, so all are searched at once. Those under the one that has the
+   * key are not waited for, and may fail.
+   */
   private RowCursor lastWith(FileSource files, KeyedRow key, WantedKeys wanted) {
-    for (SortedTable layer : overlays.reversed()) {
-      RowCursor rows = layer.read(files, wanted, READ_BYTES);
-      rows.skipTo(key);
+    List<Supplier<RowCursor>> searches = new ArrayList<>();
+    for (SortedTable layer : layers().reversed()) {
+      Supplier<RowCursor> search =
+          () -> {
+            RowCursor rows = layer.read(files, wanted, READ_BYTES);
+            rows.skipTo(key);
+            return rows;
+          };
+      Future<RowCursor> started = searches.isEmpty() ? null : Parallel.start(search);
+      searches.add(started == null ? search : () -> Waits.result(started));
+    }
+    for (Supplier<RowCursor> search : searches) {
+      RowCursor rows = search.get();
       if (rows.isAt(key)) {
         return rows;
       }
     }
-    return base.read(files, wanted, READ_BYTES);
+    return RowCursor.of(List.of());
   }
 
   private RowCursor read(FileSource files, WantedKeys keys) {
