@@ -110,7 +110,7 @@ public record ArchiveFlow(
         imaged.add(wanted);
       }
     }
-    Iterator<List<LocateImages.Stored>> images =
+    Iterator<List<StoredImages>> images =
         LocateImages.run(flow, "locate", imaged).iterator();
     List<SendPublication> group = new ArrayList<>();
     Saves saves = new Saves(flow, segments);

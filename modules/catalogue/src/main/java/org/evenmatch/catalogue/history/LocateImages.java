@@ -38,9 +38,6 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
 
   record Places(int[] found) implements Packed {}
 
-  /** Some records, with what their batch says of them. */
-  record Stored(SegmentRows rows, @Nullable String source, int marcReader) {}
-
   /** The records that one publication's changes rewrite, and the batches that may hold them. */
   record Wanted(Snapshot records, List<String> ids) {
     static Wanted of(FileSource files, PublishedChanges.Step changes, Snapshot records) {
@@ -58,7 +55,7 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
   }
 
   /** Runs one stage, and gives the records of each of the wanted. */
-  static List<List<Stored>> run(FlowContext flow, String name, List<Wanted> all) {
+  static List<List<StoredImages>> run(FlowContext flow, String name, List<Wanted> all) {
     List<Wanted> some = all.stream().filter(each -> !each.ids.isEmpty()).toList();
     if (some.isEmpty()) {
       return Collections.nCopies(all.size(), List.of());
@@ -79,7 +76,7 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
     }
     Iterator<Stage.Accepted<Places>> found =
         flow.submit(name, Places.class, tasks).await().iterator();
-    List<List<Stored>> stored = new ArrayList<>();
+    List<List<StoredImages>> stored = new ArrayList<>();
     for (Wanted each : all) {
       stored.add(
           each.ids.isEmpty() ? List.of() : stored(each.records, found.next().summary().found));
@@ -87,17 +84,17 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
     return stored;
   }
 
-  private static List<Stored> stored(Snapshot records, int[] places) {
+  private static List<StoredImages> stored(Snapshot records, int[] places) {
     Map<Integer, IntArrayList> byBatch = new TreeMap<>();
     for (int at = 0; at < places.length; at += 2) {
       byBatch.computeIfAbsent(places[at], _ -> new IntArrayList()).add(places[at + 1]);
     }
-    List<Stored> stored = new ArrayList<>();
+    List<StoredImages> stored = new ArrayList<>();
     byBatch.forEach(
         (number, rows) -> {
           Batch batch = records.batches().get(number);
           SegmentRows.of(batch, rows.intStream())
-              .forEach(some -> stored.add(new Stored(some, batch.source(), batch.marcReader())));
+              .forEach(some -> stored.add(new StoredImages(some, batch.source(), batch.marcReader())));
         });
     return stored;
   }
@@ -105,7 +102,7 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
   @Override
   public Places run(TaskContext context) {
     Map<String, RecordLookup.Place> places =
-        RecordLookup.places(FileWork.Runner.here(context.files()), indexes, ids);
+        RecordLookup.places(FileWork.Runner.of(context.files()), indexes, ids);
     if (places.size() < ids.size()) {
       throw new Failure(Failure.Kind.INTERNAL, "a published record is not in its snapshot");
     }

@@ -60,7 +60,7 @@ record SendPublication(
   record Next(
       PublishedChanges.Step changes,
       Catalogue.Kept edition,
-      List<LocateImages.Stored> records,
+      List<StoredImages> records,
       @Nullable FileRef commonValues) {}
 
   @Override
@@ -110,23 +110,7 @@ record SendPublication(
         .map(SendPublication::absent)
         .sorted()
         .forEach(id -> send(out, IMAGES + 2, id.with(ByteSlice.ofNumber(timeOf.applyAsLong(id)))));
-    for (LocateImages.Stored stored : later.records) {
-      context.progress(0);
-      RecordChunk chunk =
-          stored
-              .rows()
-              .read(
-                  files, name -> name.equals(FieldNames.ORIGINAL) || !FieldNames.isReserved(name));
-      for (int row = 0; row < chunk.rows(); row++) {
-        RecordImage image =
-            RecordImage.of(
-                Chunks.select(chunk, new int[] {row}), stored.source(), stored.marcReader());
-        send(
-            out,
-            IMAGES + 3,
-            new KeyedRow(ByteSlice.of(chunk.ids(), row), ByteSlice.of(Wire.encode(image))));
-      }
-    }
+    StoredImages.forEach(context, later.records, image -> send(out, IMAGES + 3, image));
   }
 
   /**
