@@ -194,7 +194,8 @@ public final class WaitCounter {
 
     @Override
     public synchronized byte[] readShared(FileRef file, int offset, int length) {
-      return own.contains(file.name()) || cachedRanges.add(file.name() + " " + offset + " " + length)
+      return own.contains(file.name())
+              || cachedRanges.add(file.name() + " " + offset + " " + length)
           ? read(file, offset, length)
           : files.read(file, offset, length);
     }
