@@ -31,6 +31,7 @@ import org.evenmatch.catalogue.history.RewoundFlow;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.RemoteFiles;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.CommonValues;
 import org.evenmatch.table.HashSpan;
@@ -133,6 +134,25 @@ class ArchiveTest {
       CommonValues table = CommonValues.read(test.files, then.job().keys().commonValues());
       assertThat(table.agrees(tables.get(number - 1))).as("publication " + number).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40, 100})
+  void soCanOneWhoseImagesAreTooManyOrTooLongForTheirHolders(int count) {
+    test.source = new RemoteFiles(test.files);
+    for (int step = 0; step < 7; step++) {
+      String rest = Integer.toString(step).repeat(10_000);
+      test.load(
+          "a",
+          IntStream.range(0, count)
+              .mapToObj(id -> new TestSnapshots.Row("a:" + id, (100_000 + id) + rest))
+              .toList());
+      test.publish(100);
+      note();
+      test.archive(new ArchiveFlow.Limits(4, 2, 12, 1_000_000, 1_000_000));
+    }
+    assertThat(test.catalogue.publications()).hasSizeLessThan(7);
+    states.keySet().forEach(number -> check(states.firstKey(), number));
   }
 
   private void scoreLatestBy(FileRef table) {

@@ -30,6 +30,7 @@ import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileRefs;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.IncrementalFlow;
@@ -61,6 +62,9 @@ final class TestCatalogue {
 
   /** For the first publication. */
   @Nullable OldIds oldIds;
+
+  /** How all flows but those of jobs and entities read the files. */
+  FileSource source = files;
 
   int anewEvery = 4;
   FoldedLayers folds = FoldedLayers.NEVER;
@@ -215,7 +219,7 @@ final class TestCatalogue {
 
   /** Runs a flow in this catalogue's task memory, and returns its result. */
   Object run(Flow flow) {
-    Flow.Commit commit = new LocalFlows(3, taskMemory, files).run(flow).commit();
+    Flow.Commit commit = new LocalFlows(3, taskMemory, source, files).run(flow).commit();
     commit.lists().forEach((list, named) -> shelved.put(list, FileRefs.in(list, named)));
     return commit.result();
   }

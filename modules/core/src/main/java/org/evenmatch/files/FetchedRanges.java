@@ -14,8 +14,8 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches many small ranges side by side, and neighbours in a file together. Their
- * readers would ask for each in turn, and several times. All else is read as usual.
+ * Fetches many small ranges side by side, and neighbours in a file together. Their readers would
+ * ask for each in turn, and several times. All else is read as usual.
  */
 public class FetchedRanges implements FileSource {
   private static final int SMALL_BYTES = 256 << 10;

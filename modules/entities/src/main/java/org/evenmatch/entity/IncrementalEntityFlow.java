@@ -66,7 +66,6 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
   /** Each task calls nearly all holders in each of its steps, so only a few may have less. */
   private static final long TOUCHED_PER_TASK = 1_000;
 
-  private static final long LEAST_PER_TASK = 250;
   private static final int MOST_SMALL_TASKS = 8;
   private static final int MOST_TASKS = 4096;
 
@@ -86,9 +85,14 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
    *
    * @param dirty the share of the records that the stages redo alone
    * @param repaired a factor on what a repair by look-ups may take
+   * @param dealt from so many touched records on, they are dealt out to several repairs
    */
-  public record Limits(double dirty, double repaired) {
+  public record Limits(double dirty, double repaired, long dealt) {
     public static final Limits DEFAULT = new Limits(0.5, 1);
+
+    public Limits(double dirty, double repaired) {
+      this(dirty, repaired, FEWEST_DEALT);
+    }
   }
 
   /**
@@ -261,7 +265,7 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
     flow.expect(NANOS_PER_TOUCHED * count + update.mergeNanos());
     Budget.Limits budget = flow.decide("budget", Budget.Limits.class, () -> budget(flow, stored));
     int repairs =
-        count < FEWEST_DEALT
+        count < limits.dealt
             ? 1
             : flow.decide("repairs", Integer.class, () -> repairs(flow, count));
     EntityTables.Carried tables = stored.carried();
@@ -304,8 +308,7 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
   }
 
   private static int repairs(FlowContext flow, long touched) {
-    int threads = Math.min(MOST_SMALL_TASKS, Placement.threads(flow.workers()));
-    long small = Math.min(touched / LEAST_PER_TASK, threads);
+    int small = Math.min(MOST_SMALL_TASKS, Placement.threads(flow.workers()));
     return Math.clamp(Math.max(small, touched / TOUCHED_PER_TASK), 1, MOST_TASKS);
   }
 

@@ -37,7 +37,7 @@ class IncrementalEntityFlowTest {
   private static final IncrementalFlow.Limits ANY_JOB =
       new IncrementalFlow.Limits(1000, 1000, Double.MAX_VALUE);
   private static final IncrementalEntityFlow.Limits ANY =
-      new IncrementalEntityFlow.Limits(1000, 1000);
+      new IncrementalEntityFlow.Limits(1000, 1000, 400);
 
   private static final IncrementalEntityFlow.Limits STAGED =
       new IncrementalEntityFlow.Limits(1000, 0);
@@ -201,6 +201,21 @@ class IncrementalEntityFlowTest {
 
     requireEqual(second);
     assertThat(second.stages()).containsExactly("touched", "repair", "save");
+  }
+
+  @Test
+  void oneTaskRepairsSomeHundredsOfChanges() {
+    List<Book> all = IntStream.range(0, 4_000).mapToObj(i -> book("r" + i, i / 2, -1)).toList();
+    Night first = run(new Books(all, EntityRules.NONE, 1), null, null);
+    Books fewer = new Books(all.subList(601, all.size()), EntityRules.NONE, 1);
+    Night dealt = run(fewer, first, first);
+    limits = IncrementalEntityFlow.Limits.DEFAULT;
+    Night alone = run(fewer, first, first);
+
+    requireEqual(dealt);
+    requireEqual(alone);
+    assertThat(dealt.stages()).startsWith("touched", "label", "group", "repair");
+    assertThat(alone.stages()).startsWith("touched", "repair", "save");
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.evenmatch.runtime;
 
 import java.nio.file.Path;
 import java.util.Map;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.task.Flow;
@@ -21,8 +23,12 @@ public final class LocalFlows {
   }
 
   public LocalFlows(int workers, long taskMemory, MemoryFiles files) {
+    this(workers, taskMemory, files, files);
+  }
+
+  public LocalFlows(int workers, long taskMemory, FileSource source, FileSink sink) {
     runner =
-        new LocalRunner(new LocalRunner.Limits(workers, 1, taskMemory), files, files, PARTITIONS);
+        new LocalRunner(new LocalRunner.Limits(workers, 1, taskMemory), source, sink, PARTITIONS);
   }
 
   public Finished run(Flow flow) {

@@ -50,7 +50,7 @@ final class JobWarmUp implements FileSource, FileSink {
 
   /** The few changes touch large entities, which would otherwise be found in full. */
   private static final IncrementalEntityFlow.Limits NO_LIMITS =
-      new IncrementalEntityFlow.Limits(1, 1);
+      new IncrementalEntityFlow.Limits(1, 1, 400);
 
   /** The first warm-up is smaller, and must be short, as even a crowded machine plays it. */
   private static final int LEAST_ROWS_OF_TWO_NIGHTS = 2500;

@@ -1,20 +1,21 @@
 package org.evenmatch.table;
 
-import org.evenmatch.base.Waits;
-import org.evenmatch.base.Parallel;
-import java.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 
 /**
- * Has the holders of some tables' pieces look up some keys. Calls cost more than pages, so all layers
- * are asked at once, each about as many pieces as a bounded memory has room for the answers of.
+ * Has the holders of some tables' pieces look up some keys. Calls cost more than pages, so all
+ * layers are asked at once, each about as many pieces as a bounded memory has room for the answers
+ * of.
  */
 final class HolderProbes {
   /** A reader holds at most a few times so many bytes of one layer's answers. */

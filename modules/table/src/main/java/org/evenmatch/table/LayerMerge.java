@@ -1,12 +1,12 @@
 package org.evenmatch.table;
 
-import org.evenmatch.files.FileRange;
-import org.evenmatch.files.FetchedRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.evenmatch.files.FetchedRanges;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;

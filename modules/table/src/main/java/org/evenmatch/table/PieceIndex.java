@@ -1,10 +1,10 @@
 package org.evenmatch.table;
 
-import org.evenmatch.base.Parallel;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;

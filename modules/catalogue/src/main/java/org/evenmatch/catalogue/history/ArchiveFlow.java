@@ -110,8 +110,7 @@ public record ArchiveFlow(
         imaged.add(wanted);
       }
     }
-    Iterator<List<StoredImages>> images =
-        LocateImages.run(flow, "locate", imaged).iterator();
+    Iterator<List<StoredImages>> images = LocateImages.run(flow, "locate", imaged).iterator();
     List<SendPublication> group = new ArrayList<>();
     Saves saves = new Saves(flow, segments);
     for (int at = 0; at < count; at++) {

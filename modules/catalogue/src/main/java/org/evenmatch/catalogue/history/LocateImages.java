@@ -25,7 +25,6 @@ import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the records of an edition that the next one has rewritten, so that a {@link
@@ -94,7 +93,8 @@ record LocateImages(Snapshot indexes, List<String> ids) implements Work<LocateIm
         (number, rows) -> {
           Batch batch = records.batches().get(number);
           SegmentRows.of(batch, rows.intStream())
-              .forEach(some -> stored.add(new StoredImages(some, batch.source(), batch.marcReader())));
+              .forEach(
+                  some -> stored.add(new StoredImages(some, batch.source(), batch.marcReader())));
         });
     return stored;
   }

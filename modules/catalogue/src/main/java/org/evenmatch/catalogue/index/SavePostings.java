@@ -1,13 +1,13 @@
 package org.evenmatch.catalogue.index;
 
-import org.evenmatch.files.FileSource;
-import org.evenmatch.files.FetchedRanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.evenmatch.dataset.segment.Segment;
+import org.evenmatch.files.FetchedRanges;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

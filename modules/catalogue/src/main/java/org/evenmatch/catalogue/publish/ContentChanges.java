@@ -1,8 +1,8 @@
 package org.evenmatch.catalogue.publish;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.diff.AppendedRows;
 import org.evenmatch.dataset.diff.ChangedRecords;
@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records about their number
  */
-record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, ToLongFunction<DigestVersions.Versions> costs, long records) {
+record ContentChanges(
+    List<FileShares.Share<DigestVersions.Versions>> shares,
+    ToLongFunction<DigestVersions.Versions> costs,
+    long records) {
   static final ContentChanges NONE = new ContentChanges(List.of(), _ -> 0, 0);
 
   /** In nanoseconds. */
@@ -80,9 +83,7 @@ record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, To
                             List.of(),
                             share.worker(),
                             0,
-                            share.items().stream()
-                                .mapToLong(costs)
-                                .sum()))
+                            share.items().stream().mapToLong(costs).sum()))
                 .toList());
   }
 }

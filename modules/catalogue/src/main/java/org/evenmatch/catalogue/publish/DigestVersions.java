@@ -1,24 +1,24 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.dataset.read.FileShares;
-import org.evenmatch.files.FileWork;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.base.Packed;
-import java.util.function.ToLongFunction;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.dataset.diff.SnapshotDiff;
+import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.dataset.read.SegmentRows;
 import org.evenmatch.dataset.segment.SnapshotPart;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.table.ByteSlice;
 import org.evenmatch.table.KeyedRow;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the digests of some versions that went or came to the parts of their ids, and returns by
- * how much they change the counts of {@link ShapeSurvey}. A few rows of a segment are digested by one
- * of its holders.
+ * how much they change the counts of {@link ShapeSurvey}. A few rows of a segment are digested by
+ * one of its holders.
  */
 record DigestVersions(List<Versions> versions, ShardRange parts)
     implements Work<ShapeSurvey.Counts> {

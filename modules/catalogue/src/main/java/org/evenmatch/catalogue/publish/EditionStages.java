@@ -200,7 +200,11 @@ final class EditionStages {
             .map(stage -> sent(stage, SourceTally.PARTITION))
             .toList();
     return stages.receive(
-        "sum-sources", SourceTally.Totals.class, tallies, members, _ -> new SourceTally.Sum(tallies.size()));
+        "sum-sources",
+        SourceTally.Totals.class,
+        tallies,
+        members,
+        _ -> new SourceTally.Sum(tallies.size()));
   }
 
   private Changed addChanged(Stage<Long> assigned) {

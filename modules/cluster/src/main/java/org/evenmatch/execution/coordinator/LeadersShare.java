@@ -28,7 +28,8 @@ record LeadersShare(int threads, double detour) {
     int spare = computes ? threads : threads - 1;
     return spare == 0
         ? LEAST
-        : new LeadersShare(spare, Math.clamp(members * DETOUR_PER_MEMBER, LEAST_DETOUR, MOST_DETOUR));
+        : new LeadersShare(
+            spare, Math.clamp(members * DETOUR_PER_MEMBER, LEAST_DETOUR, MOST_DETOUR));
   }
 
   /** The work of a whole run that each of the leader's threads takes before workers are used. */

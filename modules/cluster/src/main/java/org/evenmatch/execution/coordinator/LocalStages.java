@@ -215,7 +215,8 @@ final class LocalStages implements AutoCloseable {
         Ended ended = Waits.result(running);
         boolean accepted = ended.attempts != null && steps.defer(ended.attempts);
         Stage<S> stage =
-            settling.apply(accepted ? Outcome.ACCEPTED : ended.late ? Outcome.LATE : Outcome.FAILED);
+            settling.apply(
+                accepted ? Outcome.ACCEPTED : ended.late ? Outcome.LATE : Outcome.FAILED);
         settled = stage;
         pending.remove(name);
         if (pending.isEmpty()) {

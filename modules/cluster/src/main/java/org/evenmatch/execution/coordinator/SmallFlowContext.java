@@ -165,7 +165,10 @@ final class SmallFlowContext implements FlowContext {
                 () -> {
                   long memory = leader.budget.quota(MemoryUse.TASK).share();
                   return new Worker(
-                      member.id(), member.name(), Math.max(1, share.threads()), Math.min(memory, all.taskMemory()));
+                      member.id(),
+                      member.name(),
+                      Math.max(1, share.threads()),
+                      Math.min(memory, all.taskMemory()));
                 });
     return work.workers(own, share.nanosPerThread(), all.workers());
   }

@@ -16,7 +16,9 @@ class DemandTest {
     List<Worker> all =
         IntStream.range(0, 200).mapToObj(n -> new Worker("w" + n, "", 2, 1)).toList();
 
-    assertThat(new Demand(seconds * 1e9, comparisons).workers(new Worker("leader", "", 1, 1), 100e6, all))
+    assertThat(
+            new Demand(seconds * 1e9, comparisons)
+                .workers(new Worker("leader", "", 1, 1), 100e6, all))
         .isEqualTo(all.subList(0, workers));
   }
 }

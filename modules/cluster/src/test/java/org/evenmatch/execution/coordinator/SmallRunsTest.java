@@ -260,7 +260,8 @@ class SmallRunsTest {
             context -> {
               String worker = context.workers().getFirst().id();
               Work<Long> work = new ShuffleFlow.Sum(flow.hook(), List.of());
-              context.submit("held", Long.class, List.of(new Task<>(work, List.of(), worker, 0, 1)));
+              context.submit(
+                  "held", Long.class, List.of(new Task<>(work, List.of(), worker, 0, 1)));
               opened.countDown();
               return flow.run(context);
             });

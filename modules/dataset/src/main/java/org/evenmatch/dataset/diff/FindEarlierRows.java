@@ -1,7 +1,5 @@
 package org.evenmatch.dataset.diff;
 
-import org.evenmatch.files.FileWork;
-import org.evenmatch.files.FileRef;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -17,13 +15,15 @@ import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexMerge;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /**
- * Finds the live rows of some ids through the indexes of their batches. The holders of the
- * indexes are asked, all at once.
+ * Finds the live rows of some ids through the indexes of their batches. The holders of the indexes
+ * are asked, all at once.
  */
 record FindEarlierRows(List<Part> parts) implements Work<FindEarlierRows.Found> {
   static final double NANOS_PER_PROBE = 300_000;

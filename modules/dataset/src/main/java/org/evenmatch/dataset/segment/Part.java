@@ -1,8 +1,8 @@
 package org.evenmatch.dataset.segment;
 
-import org.evenmatch.files.FileRange;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package org.evenmatch.entity.component;
 
-import org.evenmatch.files.FileSource;
-import org.evenmatch.files.FileRange;
-import org.evenmatch.files.FetchedRanges;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.evenmatch.files.FetchedRanges;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.task.TaskContext;

@@ -1,6 +1,5 @@
 package org.evenmatch.entity.repair;
 
-import org.evenmatch.files.FetchedRanges;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -10,6 +9,7 @@ import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.component.SectionComponents;
 import org.evenmatch.entity.component.SectionReader;
 import org.evenmatch.entity.rows.RecordWriter;
+import org.evenmatch.files.FetchedRanges;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.table.ByteSlice;

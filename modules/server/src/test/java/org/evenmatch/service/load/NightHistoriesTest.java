@@ -79,7 +79,7 @@ class NightHistoriesTest extends NightsFixture {
         new NightlyRecords(
             List.of(NightlyRecords.Kind.values()).get(seed % 3), random, pick(List.of(8, 40, 120)));
     limits = new IncrementalFlow.Limits(1000, 1000, Double.MAX_VALUE);
-    entityLimits = new IncrementalEntityFlow.Limits(1000, 1000);
+    entityLimits = new IncrementalEntityFlow.Limits(1000, 1000, 400);
     workers = pick(List.of(1, 2, 5, 9));
     for (String source : SOURCES) {
       load(source, false, changes(records.size(), false));
