@@ -56,7 +56,7 @@ record SendPublication(
   record Next(
       PublishedChanges.Step changes,
       Catalogue.Kept edition,
-      List<LocateImages.Stored> records,
+      List<StoredImages> records,
       @Nullable FileRef commonValues) {}
 
   @Override
@@ -106,10 +106,7 @@ record SendPublication(
         .map(SendPublication::absent)
         .sorted()
         .forEach(id -> send(out, IMAGES + 2, id.with(ByteSlice.ofNumber(timeOf.applyAsLong(id)))));
-    for (LocateImages.Stored stored : later.records) {
-      context.progress(0);
-      new ReadImages(stored).forEach(files, image -> send(out, IMAGES + 3, image));
-    }
+    StoredImages.forEach(context, later.records, image -> send(out, IMAGES + 3, image));
   }
 
   /**
