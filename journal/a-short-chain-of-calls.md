@@ -37,6 +37,8 @@ They are commits fa579768e, 0fe608098 and 71e65fd70, which the commit after this
    That also bounds the searches that hold memory while no leader answers.
 4. For a few keys, the blocks of filters and the small layers that the cache lacks are fetched at once (`HolderProbes`). With a warm cache, no thread is started.
 
+[Asking the holders](asking-the-holders.md) later built change 4 in another way, and has `entity` search all layers at once.
+
 ## Measurements
 
 The check of the term alone, in one process: five voters, of which four sleep 2 ms in each call. Each asking node has one question open, and pauses 4 ms on average between two.

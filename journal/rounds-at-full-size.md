@@ -88,6 +88,6 @@ Giving a publication another job under the same number would change what readers
 ## What is left
 
 - All large components share one repair. In the full giant that task takes about 15 ms a change.
-- The archive reads each edited record's old segment a second time, in one task for each publication.
+- The archive reads each edited record's old segment a second time. [Its holder does that now](asking-the-holders.md), and digests it for the publication too.
 - Each round loads and compares all overrides.
 - A fold of a base writes all of it before it frees the old one. That is due after a quarter of the rows has changed, and takes about 15 GB a table and copy.
