@@ -1,5 +1,8 @@
 package org.evenmatch.base;
 
+import java.util.Iterator;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Overlaps blocking calls, such as reads from other nodes. */
 public final class Parallel {
+  /** A read that takes longer has had to wait. */
+  private static final long SLOW_NANOS = 500_000;
+
   private Parallel() {}
 
   /** Maps items in order, some at a time. The first failure stops the rest, and is thrown. */
@@ -27,6 +33,38 @@ public final class Parallel {
     FutureTask<R> task = new FutureTask<>(call::get);
     Thread.startVirtualThread(task);
     return task;
+  }
+
+  /**
+   * Maps a few items as they are taken, for reads that a cache mostly answers sooner than a thread
+   * starts. Once one has had to wait, all the rest are started.
+   */
+  public static <T, R> Iterator<R> onceSlow(List<T> items, Function<T, R> function) {
+    Deque<T> left = new ArrayDeque<>(items);
+    Deque<Future<R>> started = new ArrayDeque<>();
+    return new Iterator<>() {
+      private boolean wasSlow;
+
+      @Override
+      public boolean hasNext() {
+        return !left.isEmpty() || !started.isEmpty();
+      }
+
+      @Override
+      public R next() {
+        while (wasSlow && !left.isEmpty()) {
+          T item = left.remove();
+          started.add(start(() -> function.apply(item)));
+        }
+        if (!started.isEmpty()) {
+          return Waits.result(started.remove());
+        }
+        long begun = System.nanoTime();
+        R result = function.apply(left.remove());
+        wasSlow = System.nanoTime() - begun > SLOW_NANOS;
+        return result;
+      }
+    };
   }
 
   /** Like {@link #map}, for long computations. */

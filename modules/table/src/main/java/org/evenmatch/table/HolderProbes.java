@@ -1,5 +1,7 @@
 package org.evenmatch.table;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,7 +28,6 @@ final class HolderProbes {
   /** A key's answer seldom takes more than so many of its piece's compressed rows do. */
   private static final int ROWS_PER_KEY = 32;
 
-  private static final int READS_AT_ONCE = 64;
 
   /** For so few keys, filters and small pieces are read here, where they stay in the cache. */
   private static final int FEW_KEYS = 16;
@@ -131,8 +132,11 @@ final class HolderProbes {
 
     /** Returns those that are left to the holders. */
     private List<Lookup> readNear() {
-      var _ = Parallel.map(near, READS_AT_ONCE, Lookup::readHere);
-      return near.stream().filter(each -> each.isOpen).toList();
+      Parallel.onceSlow(near.stream().flatMap(Lookup::reads).toList(), Supplier::get)
+          .forEachRemaining(_ -> {});
+      List<Lookup> filtered = near.stream().filter(each -> !each.index.isSmall()).toList();
+      filtered.forEach(Lookup::dropDenied);
+      return filtered.stream().filter(each -> each.probe.hashes().length > 0).toList();
     }
 
     /** Those whose answers were cut short share a second call, if that gives them more room. */
@@ -164,7 +168,6 @@ final class HolderProbes {
   private final class Lookup {
     final PieceIndex index;
     PieceProbe probe;
-    boolean isOpen = true;
     RowCursor rows = RowCursor.of(List.of());
 
     Lookup(PieceProbe probe) {
@@ -172,18 +175,21 @@ final class HolderProbes {
       index = new PieceIndex(files, probe.piece());
     }
 
-    /** Reads a small piece, or else drops the keys that the filter denies. */
-    Lookup readHere() {
-      SortedTable.Piece piece = probe.piece();
-      if (index.isSmall()) {
-        WantedKeys keys = WantedKeys.of(probe.hashes());
-        rows = new PieceCursor(files, piece, probe.format(), keys, 0, PieceProbe.ANSWER_BYTES);
-        isOpen = false;
-      } else {
-        probe = probe.with(index.admitted(probe.hashes()), probe.answerBytes());
-        isOpen = probe.hashes().length > 0;
-      }
-      return this;
+    /** That of a small piece, or else those of its filter. */
+    Stream<Supplier<?>> reads() {
+      return index.isSmall() ? Stream.of(this::openHere) : index.filterReads(probe.hashes());
+    }
+
+    private RowCursor openHere() {
+      WantedKeys keys = WantedKeys.of(probe.hashes());
+      rows =
+          new PieceCursor(files, probe.piece(), probe.format(), keys, 0, PieceProbe.ANSWER_BYTES);
+      return rows;
+    }
+
+    void dropDenied() {
+      long[] hashes = Arrays.stream(probe.hashes()).filter(index::mayHave).toArray();
+      probe = probe.with(hashes, probe.answerBytes());
     }
   }
 }

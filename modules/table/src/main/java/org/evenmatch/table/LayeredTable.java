@@ -1,5 +1,6 @@
 package org.evenmatch.table;
 
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -132,24 +133,18 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
     return rows.stream().filter(row -> row.key().equals(key.key())).map(KeyedRow::value);
   }
 
-  /**
-   * Each layer may take a few calls, so all are searched at once. Those under the one that has the
-   * key are not waited for, and may fail.
-   */
+  /** The layers under the one that has the key are not waited for, and may fail. */
   private RowCursor lastWith(FileSource files, KeyedRow key, WantedKeys wanted) {
-    List<Supplier<RowCursor>> searches = new ArrayList<>();
-    for (SortedTable layer : layers().reversed()) {
-      Supplier<RowCursor> search =
-          () -> {
-            RowCursor rows = layer.read(files, wanted, READ_BYTES);
-            rows.skipTo(key);
-            return rows;
-          };
-      Future<RowCursor> started = searches.isEmpty() ? null : Parallel.start(search);
-      searches.add(started == null ? search : () -> Waits.result(started));
-    }
-    for (Supplier<RowCursor> search : searches) {
-      RowCursor rows = search.get();
+    Iterator<RowCursor> searches =
+        Parallel.onceSlow(
+            layers().reversed(),
+            layer -> {
+              RowCursor rows = layer.read(files, wanted, READ_BYTES);
+              rows.skipTo(key);
+              return rows;
+            });
+    while (searches.hasNext()) {
+      RowCursor rows = searches.next();
       if (rows.isAt(key)) {
         return rows;
       }

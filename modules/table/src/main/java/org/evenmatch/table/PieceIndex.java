@@ -1,5 +1,7 @@
 package org.evenmatch.table;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,10 +62,12 @@ final class PieceIndex {
     return filter.count > 0;
   }
 
-  /** Those of some hashes that it may have. The blocks of the filter are read side by side. */
-  long[] admitted(long[] some) {
-    filter.load(Arrays.stream(some).mapToInt(hash -> KeyFilterBits.word(hash, filter.count)));
-    return Arrays.stream(some).filter(this::mayHave).toArray();
+  /** The reads that {@link #mayHave} takes for some hashes. They may run side by side. */
+  Stream<Supplier<?>> filterReads(long[] some) {
+    return Arrays.stream(some)
+        .mapToInt(hash -> KeyFilterBits.word(hash, filter.count) / WORDS_PER_BLOCK)
+        .distinct()
+        .mapToObj(number -> () -> filter.block(number));
   }
 
   long firstHash(int page) {
@@ -135,11 +139,6 @@ final class PieceIndex {
       this.itemBytes = itemBytes;
       this.perBlock = perBlock;
       loaded = new ByteReader[Math.ceilDiv(count, perBlock)];
-    }
-
-    void load(IntStream items) {
-      List<Integer> numbers = items.map(item -> item / perBlock).distinct().boxed().toList();
-      var _ = Parallel.map(numbers, numbers.size(), this::block);
     }
 
     /** The item's bytes from a field on. */

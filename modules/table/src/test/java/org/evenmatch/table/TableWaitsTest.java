@@ -1,5 +1,6 @@
 package org.evenmatch.table;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ class TableWaitsTest {
 
   @Test
   void oneKeyIsSoughtInAllLayersAtOnceAndNeedsNoneUnderItsOwn() {
-    LayeredTable table = table(30_000, 10_000, 100);
+    LayeredTable table = table(30_000, 10_000, 50);
     List<ByteSlice> expected =
         table.probe(files, new long[] {70}).stream().map(KeyedRow::value).toList();
 
@@ -109,16 +110,22 @@ class TableWaitsTest {
     assertThat(waits).containsExactly(4);
   }
 
-  /** A source that answers only once so many files are being read. */
+  /** A source that answers its first file late, and others only once so many in all are being read. */
   private FileSource meeting(int count) {
     Set<String> asked = ConcurrentHashMap.newKeySet();
+    AtomicReference<String> first = new AtomicReference<>();
     CountDownLatch all = new CountDownLatch(count);
     return (file, offset, length) -> {
       if (asked.add(file.name())) {
         all.countDown();
       }
+      first.compareAndSet(null, file.name());
       try {
-        assertThat(all.await(1, TimeUnit.MINUTES)).as("all are read at once").isTrue();
+        if (file.name().equals(first.get())) {
+          Thread.sleep(2);
+        } else {
+          assertThat(all.await(1, TimeUnit.MINUTES)).as("all are read at once").isTrue();
+        }
       } catch (InterruptedException e) {
         throw new AssertionError(e);
       }
