@@ -9,4 +9,4 @@
 3. What do the mends gain, old and new in turn?
 
 One machine cannot answer. A hundred local nodes starve each other, and gave waits of 40 s that were their compilers'. Ours cannot delay packets either, as its kernel has no `netem`.
-Relays begin above 256 members, and so does the machines' delay of packets to quiet peers. So the smallest cluster for the first two questions has about 270 nodes. The third needs the 500 of the targets.
+Relays begin above 256 members, and so does the machines' delay of packets to quiet peers. So the smallest cluster for the first two questions has about 270 nodes. A second visit of that size shows what the first mends leave, while there is time for more. The third question needs the 500 of the targets.
