@@ -58,13 +58,15 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
   private static final double NANOS_PER_VERSION = 500;
 
   /** A touched record brings a few others, each with three look-ups and its normalizing. */
-  private static final double NANOS_PER_TOUCHED = 400_000;
+  private static final double NANOS_PER_TOUCHED = 120_000;
 
-  /** Dealing them out takes two more stages, which fewer do not repay. */
-  private static final long FEWEST_DEALT = 400;
+  /** Dealing them out takes two more stages and a walk, which fewer do not repay. */
+  private static final long FEWEST_DEALT = 2_000;
 
-  private static final long LEAST_PER_TASK = 100;
-  private static final long MOST_PER_TASK = 1_000;
+  /** Each task calls nearly all holders in each of its steps, so only a few may have less. */
+  private static final long TOUCHED_PER_TASK = 1_000;
+
+  private static final int MOST_SMALL_TASKS = 8;
   private static final int MOST_TASKS = 4096;
 
   /** The stages read all ids and matches, which costs as much as one touched record in so many. */
@@ -83,9 +85,14 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
    *
    * @param dirty the share of the records that the stages redo alone
    * @param repaired a factor on what a repair by look-ups may take
+   * @param dealt from so many touched records on, they are dealt out to several repairs
    */
-  public record Limits(double dirty, double repaired) {
+  public record Limits(double dirty, double repaired, long dealt) {
     public static final Limits DEFAULT = new Limits(0.5, 1);
+
+    public Limits(double dirty, double repaired) {
+      this(dirty, repaired, FEWEST_DEALT);
+    }
   }
 
   /**
@@ -258,7 +265,7 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
     flow.expect(NANOS_PER_TOUCHED * count + update.mergeNanos());
     Budget.Limits budget = flow.decide("budget", Budget.Limits.class, () -> budget(flow, stored));
     int repairs =
-        count < FEWEST_DEALT
+        count < limits.dealt
             ? 1
             : flow.decide("repairs", Integer.class, () -> repairs(flow, count));
     EntityTables.Carried tables = stored.carried();
@@ -300,10 +307,9 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
         limits.repaired * Math.max(LEAST_NANOS, NANOS_PER_STORED * stored.records()));
   }
 
-  /** One for each thread, unless that leaves too few or too many to each. */
   private static int repairs(FlowContext flow, long touched) {
-    long even = Math.min(touched / LEAST_PER_TASK, Placement.threads(flow.workers()));
-    return Math.clamp(Math.max(even, touched / MOST_PER_TASK), 1, MOST_TASKS);
+    int small = Math.min(MOST_SMALL_TASKS, Placement.threads(flow.workers()));
+    return Math.clamp(Math.max(small, touched / TOUCHED_PER_TASK), 1, MOST_TASKS);
   }
 
   private static Stage<Long> group(

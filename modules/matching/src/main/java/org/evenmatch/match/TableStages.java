@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.analysis.BigKeys;
 import org.evenmatch.analysis.Checksum;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.RowCode;
 import org.evenmatch.analysis.RowDictionaryWork;
 import org.evenmatch.analysis.SaveTablesWork;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
@@ -20,7 +21,6 @@ import org.evenmatch.table.LayerMerge;
 import org.evenmatch.table.LayeredTable;
 import org.evenmatch.table.ShardRange;
 import org.evenmatch.table.SortedTable;
-import org.evenmatch.table.TableLayout;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
@@ -35,11 +35,11 @@ final class TableStages {
   private static final double NANOS_PER_ROW = 3000;
   private static final double NANOS_PER_POSTING = 200;
 
-  /** Fewer records do not repay a dictionary. */
+  /** Fewer records do not repay a dictionary or a code. */
   private static final int LEAST_TRAINED_RECORDS = 1 << 14;
 
-  /** Nor do shorter ones, of which a page has enough to learn from. */
-  private static final int LEAST_TRAINED_BYTES = 200;
+  /** Shorter ones get a code. */
+  private static final int LEAST_DICTIONARY_BYTES = 200;
 
   private static final int SAMPLED_SEGMENTS = 16;
 
@@ -53,6 +53,8 @@ final class TableStages {
   private final long went;
   private final LayerMerge keys;
   private final int shards;
+  private @Nullable Stage<SaveTablesWork.Summary> earlyRows;
+  private @Nullable Stage<SaveTablesWork.Summary> earlyKeys;
 
   /** {@code postings} may be an estimate. */
   private TableStages(
@@ -69,30 +71,30 @@ final class TableStages {
     this.came = came;
     this.went = went;
     this.keys = keys;
+    int needed =
+        Math.clamp(Math.ceilDiv(postings + keys.rows(), POSTINGS_PER_SHARD), 1, MOST_SHARDS);
+    int threads = resources.threads();
     shards =
-        Math.clamp(
-            Math.ceilDiv(postings + keys.rows(), POSTINGS_PER_SHARD),
-            1,
-            Math.max(MOST_SHARDS, resources.threads()));
+        needed < threads && needed < MOST_SHARDS ? needed : Math.ceilDiv(needed, threads) * threads;
   }
 
-  /** For a full job. It starts to train the dictionary. */
+  /** For a full job. It starts to train the compression of rows. */
   static TableStages first(
       FlowContext flow,
       JobSpec job,
       Snapshot snapshot,
       List<PassInput.Scan> parts,
       PlanResources resources) {
-    boolean trains =
-        rowsOf(parts) >= LEAST_TRAINED_RECORDS
-            && snapshot.rawBytes(job.loadedFields()) >= LEAST_TRAINED_BYTES * snapshot.rows();
-    Supplier<TableLayout> format = trains ? trainDictionary(flow, parts) : () -> JobTables.ROWS;
+    boolean large =
+        snapshot.rawBytes(job.loadedFields()) >= LEAST_DICTIONARY_BYTES * snapshot.rows();
     LayeredTable noKeys = LayeredTable.empty(JobTables.KEYS);
     long postings = rowsOf(parts) * (1 + job.blocking().size());
     return new TableStages(
         flow,
         resources,
-        () -> new JobTables(LayeredTable.empty(format.get()), noKeys, 0, BigKeys.NONE),
+        rowsOf(parts) >= LEAST_TRAINED_RECORDS
+            ? train(flow, parts, large)
+            : () -> JobTables.empty(JobTables.ROWS),
         parts,
         0,
         LayerMerge.forUpdate(noKeys, postings, Long.MAX_VALUE),
@@ -117,7 +119,38 @@ final class TableStages {
     return shards;
   }
 
-  /** Starts the stage. The round's partitions must stay until the tables have been taken. */
+  /**
+   * Starts a full job's rows. They need no result of any stage, and so fill the waits of those that
+   * follow. Any earlier, they would keep fast workers from taking the keys of slow ones.
+   */
+  void startRows(AnalysisRound round) {
+    if (startsEarly(round) && earlyRows == null) {
+      earlyRows = flow.submitFiller("rows", SaveTablesWork.Summary.class, rowTasks(rowMerge()));
+    }
+  }
+
+  /**
+   * The same for its keys, which a further round saves again. Each task costs a request to every
+   * worker, so a thread has only one.
+   */
+  void startKeys(AnalysisRound round) {
+    if (startsEarly(round)) {
+      earlyKeys =
+          flow.submitFiller(
+              round.name("tables"),
+              SaveTablesWork.Summary.class,
+              keyTasks(round, Math.min(shards, resources.threads()), null));
+    }
+  }
+
+  /** Small tables wait to share a file, and those of large records for the disk. */
+  private boolean startsEarly(AnalysisRound round) {
+    return round.layout().changes() == null
+        && !round.layout().keysFirst()
+        && (came.size() > 1 || shards > 1);
+  }
+
+  /** Starts what is left. The round's partitions must stay until the tables have been taken. */
   Supplier<JobTables> save(AnalysisRound round) {
     JobTables parent = before.get();
     long added = rowsOf(came);
@@ -125,27 +158,25 @@ final class TableStages {
         "versions that the table of keys gains or loses",
         added + went,
         round.summaries().mapToLong(KeyWork.Summary::versions).sum());
-    LayerMerge rows = LayerMerge.forUpdate(parent.rows(), added, SETTLED_ROWS);
-    Checksum sent = Checksum.sum(round.summaries().map(KeyWork.Summary::postings));
-    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>(rowTasks(rows));
-    if (tasks.size() == 1 && shards == 1) {
-      SaveTablesWork.RowSpan only = ((SaveTablesWork) tasks.removeFirst().work()).rows();
-      tasks.add(keyTask(round, 0, only, sent.count()));
-    } else {
-      IntStream.range(0, shards)
-          .forEach(shard -> tasks.add(keyTask(round, shard, null, sent.count())));
-    }
-    Stage<SaveTablesWork.Summary> stage =
-        flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
+    LayerMerge rows = rowMerge();
+    Checksum sent = postingsOf(round);
+    List<Stage<SaveTablesWork.Summary>> stages =
+        earlyRows != null && earlyKeys != null
+            ? List.of(earlyRows, earlyKeys)
+            : List.of(startBoth(round, rows));
     return () -> {
       List<SaveTablesWork.Summary> saved =
-          stage.await().stream().map(Stage.Accepted::summary).toList();
+          stages.stream()
+              .flatMap(stage -> stage.await().stream())
+              .map(Stage.Accepted::summary)
+              .toList();
       CoverageCheck.requireEqual(
           "postings", sent, Checksum.sum(saved.stream().map(SaveTablesWork.Summary::postings)));
       JobTables tables =
           new JobTables(
               joinSettled(
                   apply(rows, parent.rows(), saved.stream().map(SaveTablesWork.Summary::rows))),
+              parent.code(),
               apply(keys, parent.keys(), saved.stream().map(SaveTablesWork.Summary::keys)),
               parent.nextNumber() + added,
               round.layout().changes() == null ? round.layout().big() : parent.numbered());
@@ -154,55 +185,91 @@ final class TableStages {
     };
   }
 
+  private Stage<SaveTablesWork.Summary> startBoth(AnalysisRound round, LayerMerge rows) {
+    List<Task<SaveTablesWork.Summary>> tasks = rowTasks(rows);
+    boolean together = tasks.size() == 1 && shards == 1;
+    tasks.addAll(
+        keyTasks(
+            round, shards, together ? ((SaveTablesWork) tasks.removeFirst().work()).rows() : null));
+    return flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
+  }
+
+  private LayerMerge rowMerge() {
+    return LayerMerge.forUpdate(before.get().rows(), rowsOf(came), SETTLED_ROWS);
+  }
+
+  private static Checksum postingsOf(AnalysisRound round) {
+    return Checksum.sum(round.summaries().map(KeyWork.Summary::postings));
+  }
+
   /** New rows follow all older ones, so the first part's task copies the last of those. */
   private List<Task<SaveTablesWork.Summary>> rowTasks(LayerMerge merge) {
+    RowCode code = before.get().code();
     List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>();
     if (came.isEmpty() && merge.layers().isEmpty()) {
       return tasks;
     }
     List<HashSpan> older = merge.spans(1 + (int) (merge.rows() / COPIED_ROWS_PER_TASK));
     for (HashSpan span : older.subList(0, older.size() - (came.isEmpty() ? 0 : 1))) {
-      tasks.add(rowTask(merge, span, new SnapshotPart(List.of()), 0, worker(tasks.size())));
+      PassInput.Scan none =
+          new PassInput.Scan(new SnapshotPart(List.of()), worker(tasks.size()), ChangeKind.CAME, 0);
+      tasks.add(rowTask(merge, span, none, code));
     }
     long first = older.getLast().first();
     for (PassInput.Scan scan : came) {
       long end = scan.firstVersion() + scan.part().rows();
       HashSpan span = new HashSpan(first, end - 1);
-      tasks.add(rowTask(merge, span, scan.part(), scan.firstVersion(), scan.worker()));
+      tasks.add(rowTask(merge, span, scan, code));
       first = end;
     }
     return tasks;
   }
 
   private static Task<SaveTablesWork.Summary> rowTask(
-      LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion, String worker) {
+      LayerMerge merge, HashSpan span, PassInput.Scan scan, @Nullable RowCode code) {
+    SnapshotPart part = scan.part();
     LayerMerge own = merge.within(span);
     SaveTablesWork work =
-        new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, firstVersion), null);
-    return new Task<>(work, List.of(), worker, 0, NANOS_PER_ROW * (part.rows() + own.rows()))
+        new SaveTablesWork(
+            new SaveTablesWork.RowSpan(own, span, part, scan.firstVersion(), code), null);
+    return new Task<>(work, List.of(), scan.worker(), 0, NANOS_PER_ROW * (part.rows() + own.rows()))
         .withLocalBytes(part.bytes());
   }
 
-  private Task<SaveTablesWork.Summary> keyTask(
-      AnalysisRound round, int shard, SaveTablesWork.@Nullable RowSpan rows, long postings) {
+  /** So many tasks, which must divide the shards. */
+  private List<Task<SaveTablesWork.Summary>> keyTasks(
+      AnalysisRound round, int count, SaveTablesWork.@Nullable RowSpan rows) {
     ShardRange range = round.layout().postings();
-    HashSpan span = range.span(shard);
-    int partition = range.first() + shard;
     Stage<?> senders = round.stage();
-    return new Task<>(
-        new SaveTablesWork(rows, new SaveTablesWork.KeySpan(keys.within(span), span, partition)),
-        List.of(new Input(senders.name(), 0, senders.size(), partition, partition + 1)),
-        worker((int) ((long) shard * resources.workers().size() / shards)),
-        0,
-        NANOS_PER_POSTING * (postings + keys.rows()) / shards);
+    double cost = NANOS_PER_POSTING * (postingsOf(round).count() + keys.rows()) / count;
+    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>();
+    for (int first = 0; first < shards; first += shards / count) {
+      int end = first + shards / count;
+      HashSpan span = new HashSpan(range.span(first).first(), range.span(end - 1).last());
+      tasks.add(
+          new Task<>(
+              new SaveTablesWork(
+                  rows, new SaveTablesWork.KeySpan(keys.within(span), range, first, end)),
+              List.of(
+                  new Input(
+                      senders.name(),
+                      0,
+                      senders.size(),
+                      range.first() + first,
+                      range.first() + end)),
+              worker((int) ((long) first * resources.workers().size() / shards)),
+              0,
+              cost));
+    }
+    return tasks;
   }
 
   private String worker(int number) {
     return resources.workers().get(number % resources.workers().size()).id();
   }
 
-  private static Supplier<TableLayout> trainDictionary(
-      FlowContext flow, List<PassInput.Scan> parts) {
+  private static Supplier<JobTables> train(
+      FlowContext flow, List<PassInput.Scan> parts, boolean large) {
     List<SnapshotPart.Piece> pieces =
         parts.stream().flatMap(scan -> scan.part().pieces().stream()).toList();
     int count = Math.min(SAMPLED_SEGMENTS, pieces.size());
@@ -210,14 +277,14 @@ final class TableStages {
         IntStream.range(0, count)
             .mapToObj(at -> pieces.get((int) ((long) at * pieces.size() / count)).segment())
             .toList();
-    Task<TableLayout> task =
+    Task<JobTables> task =
         new Task<>(
-            new RowDictionaryWork(sampled),
+            new RowDictionaryWork(sampled, large),
             List.of(),
             parts.getFirst().worker(),
             0,
             NANOS_PER_ROW * LEAST_TRAINED_RECORDS);
-    Stage<TableLayout> stage = flow.submit("row-dictionary", TableLayout.class, List.of(task));
+    Stage<JobTables> stage = flow.submit("row-dictionary", JobTables.class, List.of(task));
     return () -> stage.await().getFirst().summary();
   }
 

@@ -1,6 +1,12 @@
 package org.evenmatch.table;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +56,18 @@ final class PieceIndex {
         || (KeyFilterBits.pattern(hash)
                 & ~filter.at(KeyFilterBits.word(hash, filter.count), 0).readLong())
             == 0;
+  }
+
+  boolean hasFilter() {
+    return filter.count > 0;
+  }
+
+  /** The reads that {@link #mayHave} takes for some hashes. They may run side by side. */
+  Stream<Supplier<?>> filterReads(long[] some) {
+    return Arrays.stream(some)
+        .mapToInt(hash -> KeyFilterBits.word(hash, filter.count) / WORDS_PER_BLOCK)
+        .distinct()
+        .mapToObj(number -> () -> filter.block(number));
   }
 
   long firstHash(int page) {
@@ -125,15 +143,18 @@ final class PieceIndex {
 
     /** The item's bytes from a field on. */
     ByteReader at(int item, int field) {
-      int number = item / perBlock;
-      int first = number * perBlock;
+      ByteReader block = block(item / perBlock);
+      return new ByteReader(
+          block.array(), block.position() + item % perBlock * itemBytes + field, itemBytes - field);
+    }
+
+    private ByteReader block(int number) {
       if (loaded[number] == null) {
+        int first = number * perBlock;
         int items = Math.min(perBlock, count - first);
         loaded[number] = read(offset + first * itemBytes, items * itemBytes, true);
       }
-      ByteReader block = loaded[number];
-      return new ByteReader(
-          block.array(), block.position() + (item - first) * itemBytes + field, itemBytes - field);
+      return loaded[number];
     }
   }
 }

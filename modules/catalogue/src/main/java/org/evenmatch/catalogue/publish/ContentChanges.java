@@ -2,6 +2,7 @@ package org.evenmatch.catalogue.publish;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.diff.AppendedRows;
 import org.evenmatch.dataset.diff.ChangedRecords;
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records about their number
  */
-record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, long records) {
-  static final ContentChanges NONE = new ContentChanges(List.of(), 0);
+record ContentChanges(
+    List<FileShares.Share<DigestVersions.Versions>> shares,
+    ToLongFunction<DigestVersions.Versions> costs,
+    long records) {
+  static final ContentChanges NONE = new ContentChanges(List.of(), _ -> 0, 0);
 
   /** In nanoseconds. */
-  private static final FileShares.Limits LIMITS = new FileShares.Limits(30_000_000, 1_000_000_000);
+  private static final FileShares.Limits LIMITS = new FileShares.Limits(60_000_000, 1_000_000_000);
 
   static ContentChanges of(FlowContext flow, PublishFlow.Previous previous, Snapshot snapshot) {
     List<DigestVersions.Versions> all = new ArrayList<>();
@@ -49,15 +53,11 @@ record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, lo
     if (all.isEmpty()) {
       return NONE;
     }
-    flow.expect(all.stream().mapToDouble(DigestVersions.Versions::nanos).sum());
+    ToLongFunction<DigestVersions.Versions> costs = DigestVersions.costs(all);
+    flow.expect(all.stream().mapToLong(costs).sum());
     return new ContentChanges(
-        FileShares.plan(
-            flow,
-            "content-shares",
-            all,
-            each -> each.piece().segment().file(),
-            DigestVersions.Versions::nanos,
-            LIMITS),
+        FileShares.plan(flow, "content-shares", all, DigestVersions.Versions::file, costs, LIMITS),
+        costs,
         Math.max(rows(all, true), rows(all, false)));
   }
 
@@ -83,9 +83,7 @@ record ContentChanges(List<FileShares.Share<DigestVersions.Versions>> shares, lo
                             List.of(),
                             share.worker(),
                             0,
-                            share.items().stream()
-                                .mapToDouble(DigestVersions.Versions::nanos)
-                                .sum()))
+                            share.items().stream().mapToLong(costs).sum()))
                 .toList());
   }
 }

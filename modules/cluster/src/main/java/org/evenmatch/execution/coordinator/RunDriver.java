@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
@@ -42,6 +43,7 @@ final class RunDriver {
   private volatile boolean mayFallBack;
   private Demand demand = Demand.NONE;
   private boolean needsLog;
+  private volatile boolean upkeep;
   private volatile boolean caughtUp;
   private volatile boolean stopped;
 
@@ -69,6 +71,11 @@ final class RunDriver {
   /** Whether the flow has been replayed as far as the log reaches. */
   boolean caughtUp() {
     return caughtUp;
+  }
+
+  /** Whether nobody waits for the run. */
+  boolean isUpkeep() {
+    return upkeep;
   }
 
   Assignments.Source locate(Input input) {
@@ -157,6 +164,7 @@ final class RunDriver {
             .flatMap(asked::fallback)
             .orElse(asked);
     mayFallBack = flow.fallback("").isPresent();
+    upkeep = leader.leadership.read(state -> OwnJobs.isUpkeep(state, state.runs().get(id).info()));
     boolean small = !needsLog && flow.startsSmall() && leader.workerSet().shortage() == null;
     StepLog opened = StepLog.open(leader, this, id, small);
     steps = opened;
@@ -168,7 +176,7 @@ final class RunDriver {
         new SmallFlowContext(leader, this, opened, demand).play(flow);
         return true;
       }
-      DurableFlowContext current = schedule(opened);
+      DurableFlowContext current = schedule(opened, () -> false);
       boolean begun = current.begin();
       if (begun) {
         current.commit(flow.run(current));
@@ -192,8 +200,12 @@ final class RunDriver {
     }
   }
 
-  /** Makes the run known to the scheduler, and so to the workers. */
-  DurableFlowContext schedule(StepLog opened) {
+  /**
+   * Makes the run known to the scheduler, and so to the workers.
+   *
+   * @param overdue whether it is time to log the steps that were deferred
+   */
+  DurableFlowContext schedule(StepLog opened, BooleanSupplier overdue) {
     RunSchedule schedule =
         leader.dispatcher.call(
             scheduler -> {
@@ -202,11 +214,11 @@ final class RunDriver {
               }
               return scheduler.open(opened.key);
             });
-    if (leader.leadership.read(state -> OwnJobs.isUpkeep(state, state.runs().get(id).info()))) {
+    if (upkeep) {
       leader.dispatcher.change(_ -> schedule.giveWay());
     }
     DurableFlowContext current =
-        new DurableFlowContext(leader, this, schedule, opened, mayFallBack);
+        new DurableFlowContext(leader, this, schedule, opened, overdue, mayFallBack);
     context = current;
     committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule, opened));
     return current;
