@@ -57,6 +57,23 @@ public final class SourcePrefixes {
     }
   }
 
+  /** Throws BAD_INPUT if the source is new, and live records have ids that start with its name. */
+  public static void checkName(FileSource files, String source, List<Batch> before) {
+    IdRange ids = IdRange.ofSource(source);
+    List<Batch> reaching = before.stream().filter(batch -> batch.overlaps(ids)).toList();
+    if (reaching.isEmpty() || before.stream().anyMatch(batch -> source.equals(batch.source()))) {
+      return;
+    }
+    long taken =
+        EffectCounter.ofEmptying(files, new Snapshot(reaching), source).count(_ -> {}).removed();
+    if (taken > 0) {
+      throw Failure.badInput(
+          ("the new source %s would take over records that were loaded without a source, as the ids of %d start with '%s:';"
+                  + " nothing was changed. If they are its own, add --prefixed-ids; if not, choose another name")
+              .formatted(source, taken, source));
+    }
+  }
+
   /** Whether the lowest or highest id of a batch has its source's prefix twice. */
   public static boolean mayBeExport(Batch batch) {
     IdRange ids = batch.ids();
@@ -102,22 +119,5 @@ public final class SourcePrefixes {
                         NameRules.shorten(id.substring(prefix.length()), LONGEST_NAMED_ID),
                         NameRules.shorten(id, LONGEST_NAMED_ID)))
         .orElse(null);
-  }
-
-  /** Throws BAD_INPUT if the source is new, and live records have ids that start with its name. */
-  public static void checkName(FileSource files, String source, List<Batch> before) {
-    IdRange ids = IdRange.ofSource(source);
-    List<Batch> reaching = before.stream().filter(batch -> batch.overlaps(ids)).toList();
-    if (reaching.isEmpty() || before.stream().anyMatch(batch -> source.equals(batch.source()))) {
-      return;
-    }
-    long taken =
-        EffectCounter.ofEmptying(files, new Snapshot(reaching), source).count(_ -> {}).removed();
-    if (taken > 0) {
-      throw Failure.badInput(
-          ("the new source %s would take over records that were loaded without a source, as the ids of %d start with '%s:';"
-                  + " nothing was changed. If they are its own, add --prefixed-ids; if not, choose another name")
-              .formatted(source, taken, source));
-    }
   }
 }
