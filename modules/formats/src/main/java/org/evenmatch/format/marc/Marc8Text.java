@@ -25,6 +25,10 @@ final class Marc8Text {
   private static final Pattern DESIGNATION =
       Pattern.compile("\\e(?:[bgps]|[-(,)](?:[234BENQS]|!E)|\\$[-(,)]?1)");
 
+  /** Writers put a character that MARC-8 lacks into any script, without an escape to ASCII. */
+  private static final Pattern REFERENCE =
+      Pattern.compile("&#x\\p{XDigit}++(?:%x)?;?|<U\\+\\p{XDigit}++>");
+
   private final StringBuilder text = new StringBuilder();
 
   /** MARC-8 has marks before their letter, and Unicode behind it. */
@@ -35,6 +39,7 @@ final class Marc8Text {
     Marc8Text decoded = new Marc8Text();
     char[] sets = {ASCII, EXTENDED_LATIN};
     Matcher escape = DESIGNATION.matcher(raw);
+    Matcher reference = REFERENCE.matcher(raw);
     for (int at = 0; at < raw.length(); ) {
       char first = raw.charAt(at);
       if (first == Marc8Converter.ESCAPE) {
@@ -44,6 +49,9 @@ final class Marc8Text {
         at = escape.end();
         int half = escape.group().contains(")") || escape.group().contains("-") ? 1 : 0;
         sets[half] = raw.charAt(at - 1) == 's' ? ASCII : raw.charAt(at - 1);
+      } else if (sets[0] != ASCII && reference.region(at, raw.length()).lookingAt()) {
+        decoded.add(reference.group());
+        at = reference.end();
       } else if (sets[first >> 7] == EAST_ASIAN && (first & 0x7F) > ' ') {
         if (at + 3 > raw.length() || !decoded.addWide(raw.substring(at, at + 3))) {
           return null;
