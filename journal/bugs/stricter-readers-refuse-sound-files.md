@@ -13,4 +13,4 @@ of wide XML gives its encoding. A `.md` file is also a note if it starts with a 
 
 **Test.** `ArchivesTest.aNoteInMarkdownIsLeftOutUnderAnyName`; `MarcXmlTest.wideTextIsReadUnderAnyName`.
 
-**Cost.** A plain table of under 64 KiB that `cat` put behind a zip was such text, and was ignored. So text behind a zip [is refused again](table-behind-a-zip-vanishes.md).
+**Cost.** A plain table of under 64 KiB that `cat` put behind a zip was such text, and was ignored. So other text than a web page [is refused again](table-behind-a-zip-vanishes.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Text behind a zip was ignored, [since web servers append some](stricter-readers-refuse-sound-files.md).
 
-**Fix.** Only zeros, white space and DOS's end mark may follow a zip. No test of the text could tell a web page from MARCXML or a list of ids.
+**Fix.** Only zeros, white space, DOS's end mark and [a whole page of HTML](new-checks-refuse-sound-input.md) may follow a zip.
 
-**Test.** `ArchivesTest.onlyPaddingMayFollowAZip`.
+**Test.** `ArchivesTest.onlyPaddingOrAWebPageMayFollowAZip`.
 
-**Cost.** A download with an appended page must be cut or unpacked first.
+**Cost.** A download with other appended text must be cut or unpacked first.

@@ -16,6 +16,9 @@ public final class Marc8Evidence {
   /** The spellings of a record that needs no other to bear it out. */
   public static final long CERTAIN = -1;
 
+  /** Among spellings, the bit that stands for none, but says that a used field relies on them. */
+  public static final long RELIED_ON = 1;
+
   /** The records with special characters, by their verdicts, and the clear ones' spellings. */
   public record Counts(long clear, long unclear, long unlikely, long rejected, long spellings) {
     public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
@@ -69,7 +72,7 @@ public final class Marc8Evidence {
    * Counts a record, and tells whether to read it as MARC-8 for now.
    *
    * @param signs {@link #CERTAIN}, or if its leader declares Unicode, a bit for the hash of each
-   *     spelling that shows MARC-8
+   *     spelling that shows MARC-8, and {@link #RELIED_ON} if they are in used fields
    */
   public boolean admits(Verdict verdict, long signs) {
     if (verdict == Verdict.MARC8) {
@@ -93,12 +96,12 @@ public final class Marc8Evidence {
 
   /** Whether the spellings of further records make no difference. */
   public boolean hasSeveralSpellings() {
-    return Long.bitCount(spellings) > 1;
+    return Long.bitCount(spellings & ~RELIED_ON) > 1;
   }
 
   /** One rare word of Latin-1, however often it comes, cannot outweigh the leaders. */
   private boolean restsOnOneWord() {
-    return Long.bitCount(spellings) == 1;
+    return (spellings & RELIED_ON) != 0 && !hasSeveralSpellings();
   }
 
   public boolean bearsOutGuesses() {

@@ -36,10 +36,16 @@ final class SideFiles {
       Pattern.compile(
           "PK\\x03|PAR1|[\\[\\s]*+\\{\\s*+\"|[0-9 ]{5}[a-z]{2}.{3}22|=(LDR|000) "
               + "|(<[?!][^>]*+>\\s*+)*+<([\\w-]++:)?(collection|record|OAI-PMH|searchRetrieveResponse)[\\s>]"
-              + "|(?i:(.*[,;\\t] ?)?\"?id\"?([,;\\t].*)?\\R+.)");
+              + "|(?i:\"?id\"?\\R+.|(.*[,;\\t] ?)?\"?id\"?([,;\\t].*)?\\R+.*[,;\\t])");
 
   /** A line with a delimiter that no space follows, or a lone number or code. */
   private static final Pattern ROW = Pattern.compile(".*[^\\s-][,;\\t|][^\\s-].*|(?=.*[0-9])\\S+");
+
+  /** Markdown's rows and images, a link, a count such as "1,563 records", and a file's checksum. */
+  private static final Pattern NO_ROW =
+      Pattern.compile(
+          "(\\||\\[?!\\[).*|https?://[^\\s,;|]++|[^,;\\t|]*\\b[0-9]{1,3}(,[0-9]{3})+ [^,;\\t|]*"
+              + "|\\p{XDigit}{32,}\\t[^\\s,;|]+\\.\\w++");
 
   private SideFiles() {}
 
@@ -85,7 +91,11 @@ final class SideFiles {
     }
     return MARKERS.matcher(nameOf(path)).matches()
         ? !lines.isEmpty()
-        : 2 * lines.stream().filter(ROW.asMatchPredicate()).count() > lines.size();
+        : 2 * lines.stream().filter(SideFiles::isRow).count() > lines.size();
+  }
+
+  private static boolean isRow(String line) {
+    return ROW.matcher(line).matches() && !NO_ROW.matcher(line).matches();
   }
 
   private static String nameOf(String path) {

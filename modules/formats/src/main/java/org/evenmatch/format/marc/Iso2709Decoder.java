@@ -168,7 +168,7 @@ final class Iso2709Decoder {
                         && !unjudged.contains(layout.tag(bytes, field)));
     if (certain
         ? !tally.admits(Verdict.MARC8, Marc8Evidence.CERTAIN)
-        : signs != null && !admits(signs, ascii)) {
+        : signs != null && !admits(signs, ascii, true)) {
       throw Marc8Fields.notMarc8();
     }
     MarcRecord converted =
@@ -200,12 +200,13 @@ final class Iso2709Decoder {
     return signs == null
         ? labelled
         : (signs.verdict() == Verdict.MARC8 || (labelled && signs.verdict() == Verdict.UNCLEAR))
-            && admits(signs, ascii);
+            && admits(signs, ascii, false);
   }
 
-  private boolean admits(Marc8Detector signs, MarcRecord record) {
+  private boolean admits(Marc8Detector signs, MarcRecord record, boolean used) {
+    long spellings = signs.spellings() | (used ? Marc8Evidence.RELIED_ON : 0);
     return tally.admits(
-        signs.verdict(), declaresUnicode(record) ? signs.spellings() : Marc8Evidence.CERTAIN);
+        signs.verdict(), declaresUnicode(record) ? spellings : Marc8Evidence.CERTAIN);
   }
 
   private static boolean declaresUnicode(MarcRecord record) {

@@ -154,7 +154,7 @@ public final class Iso2709Reader {
     if (firstGuess != null && !tally.bearsOutGuesses()) {
       throw records.unreadable(
           firstGuess,
-          "the text is not UTF-8, and reads differently as Latin-1 or Latin-2 and as MARC-8; add --encoding windows-1252, --encoding latin1, --encoding latin2 or --encoding marc8");
+          "the text is not UTF-8, and reads differently as Latin-1 or Latin-2 and as MARC-8; add --encoding windows-1252, --encoding latin1, --encoding latin2 or --encoding marc8, or if the other records are UTF-8, --encoding utf-8 and --rejects");
     }
   }
 

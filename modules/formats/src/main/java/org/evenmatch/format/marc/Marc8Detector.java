@@ -113,9 +113,10 @@ final class Marc8Detector {
   }
 
   private static long spelling(String field, int at) {
+    int hash = HashCommon.mix(field.substring(at, Math.min(at + 2, field.length())).hashCode());
     return NO_WORD.matcher(field).useTransparentBounds(true).region(at, field.length()).lookingAt()
         ? Marc8Evidence.CERTAIN
-        : 1L << HashCommon.mix(field.substring(at, Math.min(at + 2, field.length())).hashCode());
+        : (Marc8Evidence.RELIED_ON << 1) << Math.floorMod(hash, Long.SIZE - 1);
   }
 
   Verdict verdict() {

@@ -26,7 +26,8 @@ public final class MarcTextReader {
   private static final Pattern LENGTH = Pattern.compile("[0-9]{5}");
 
   /** What the tag 000 has if it is a leader: a length or its place, a status and a type. */
-  private static final Pattern LEADER = Pattern.compile("[0-9\\\\\\h*-]{0,8}[a-z]{2}[^$]{0,24}");
+  private static final Pattern LEADER =
+      Pattern.compile("(?:[^$A-Za-z]{0,8}[a-z]{2}|[0-9]{5}[A-Z]{2})[^$]{0,24}");
 
   /** Where a record was cut inside a line, and another file's first record follows. */
   private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");

@@ -11,6 +11,7 @@ import java.util.GregorianCalendar;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.evenmatch.format.BadRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ record SparkCalendar(Kind kind, @Nullable String zone) {
   }
 
   private static final String SPARK = "org.apache.spark.";
+  private static final Pattern ONE_DIGIT = Pattern.compile("(?<=[-+])[0-9](?=:)|(?<=:)[0-9]$");
   private static final Instant REFORM = Instant.parse("1582-10-15T00:00:00Z");
   private static final Instant STANDARD_TIME = Instant.parse("1900-01-01T00:00:00Z");
 
@@ -63,8 +65,13 @@ record SparkCalendar(Kind kind, @Nullable String zone) {
     if (kind == Kind.GREGORIAN || !stored.isBefore(zone == null ? REFORM : STANDARD_TIME)) {
       return stored;
     }
-    ZoneId session = zone == null ? ZoneOffset.UTC : ZoneId.of(zone, ZoneId.SHORT_IDS);
+    ZoneId session = zone == null ? ZoneOffset.UTC : zoneOf(zone);
     return shown(stored, session).atZone(session).withLaterOffsetAtOverlap().toInstant();
+  }
+
+  /** Spark also takes hours and minutes of one digit, as in GMT+8:00. */
+  private static ZoneId zoneOf(String name) {
+    return ZoneId.of(ONE_DIGIT.matcher(name).replaceAll("0$0"), ZoneId.SHORT_IDS);
   }
 
   /** What the writer's calendar and clock showed. */

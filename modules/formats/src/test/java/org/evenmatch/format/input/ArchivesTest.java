@@ -281,11 +281,18 @@ class ArchivesTest {
   }
 
   @Test
-  void onlyPaddingMayFollowAZip() throws IOException {
+  void onlyPaddingOrAWebPageMayFollowAZip() throws IOException {
+    String page = "\n<html>\tDownload complete \u2713</html>\r\n";
     for (byte[] zip : List.of(zip("a.csv", "id\n1"), zip64("a.csv", "id\n1"))) {
       assertThat(records("a.zip", joined(zip, "\r\n \0\u001A".getBytes(UTF_8))))
           .containsExactly("1");
-      for (String text : List.of("id\n2\n", "{\"id\":2}", "\n<collection/>\r\n")) {
+      byte[] bytes = page.getBytes(UTF_8);
+      assertThat(records("a.zip", joined(zip, bytes))).containsExactly("1");
+      assertThatThrownBy(() -> records("a.zip", joined(zip, bytes, zip, bytes)))
+          .hasMessageContaining("damaged");
+      for (String text :
+          List.of(
+              "id\n2\n", "{\"id\":2}", "\n<collection/>\r\n", page + "id\n2\n", "id\n2" + page)) {
         byte[] rest = text.getBytes(UTF_8);
         assertThatThrownBy(() -> records("a.zip", joined(zip, rest)))
             .hasMessageContainingAll("a.zip", "was appended");
@@ -443,6 +450,22 @@ class ArchivesTest {
             "README.html", "<html>\n<style>p{a:b;c:d}</style>\n<p>1,2</p>\n",
             "MD5SUMS", "0123abcd  a.csv\n4567abcd  b.csv\n",
             "_SUCCESS", "{\"committer\":\"magic\"}",
+            "a.csv", "id\n2\n");
+    assertThat(records("a.zip", archive)).containsExactly("2");
+  }
+
+  @Test
+  void shortNotesWithTablesLinksAndNumbersAreLeftOut() throws IOException {
+    String table =
+        "# Books\n\n|column|meaning|\n|---|---|\n|id|Ours|\n|title|Whole|\n|year|First|\n";
+    byte[] archive =
+        zip(
+            "about.md", table,
+            "README.md", "# Books\n\n[![DOI](https://a.example/1.svg)](b)\n![CC0](c0.svg)\n",
+            "README.txt", "Monthly export\n1,563 changed records\n12,807 new records\n",
+            "README", "Columns: title, id, year\nAsk us if one is missing.\n",
+            "LICENSE", "CC-BY-4.0\nhttps://a.example/by/4.0/\n",
+            "md5sums.txt", ("0123abcd".repeat(4) + "\ta.csv\n").repeat(2),
             "a.csv", "id\n2\n");
     assertThat(records("a.zip", archive)).containsExactly("2");
   }

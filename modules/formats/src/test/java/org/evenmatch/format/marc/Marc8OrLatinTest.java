@@ -227,6 +227,24 @@ class Marc8OrLatinTest {
         .startsWith(clean("López").getFirst());
   }
 
+  @Test
+  void aLoneSpellingInAnUnusedFieldRefusesNoFile() throws IOException {
+    byte[] gift = MarcSamples.marc8(MarcSamples.book("2", "245 10$aEmma", "590   $aFrom López"));
+    byte[] unicode = MarcSamples.utf8(MarcSamples.book("1", "245 10$aGarcía"));
+    assertThat(read(declaringUnicode(unicode, gift))).hasSize(2);
+    assertThat(read(declaringUnicode(gift, marc8("Müller")))).endsWith(clean("Müller").getFirst());
+  }
+
+  @Test
+  void theRefusalOfAStrayRecordNamesAWayToLoadTheOthers() throws IOException {
+    byte[] unicode = MarcSamples.utf8(MarcSamples.book("2", "245 10$aGarcía"));
+    byte[] file = declaringUnicode(unicode, marc8("Müller"));
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("--encoding utf-8 and --rejects");
+    Loaded loaded = Loaded.withRejects("a.mrc", file, "source", "s", "encoding", "utf-8");
+    assertThat(loaded.ids()).containsExactly("s:2");
+    assertThat(loaded.rejects).hasSize(1);
+  }
+
   private static byte[] declaringUnicode(byte[]... records) {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     for (byte[] record : records) {

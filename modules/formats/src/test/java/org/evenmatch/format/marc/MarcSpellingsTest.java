@@ -99,4 +99,31 @@ class MarcSpellingsTest {
   private static List<String> read(String name, byte[] file) throws IOException {
     return Loaded.records(name, file, "source", "s");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ^(3GH &#x200F;GH^(B | \u0627\u0628 \u200F\u0627\u0628
+          ^(2`a&#x200f;^(B x  | \u05D0\u05D1\u200F x
+          ^(NRU&#x2116;S^(B   | ру№с
+          ^(NRU<U+2116>S^(B   | ру№с
+          ^(Sab&#x1F00;ab^(B  | αβἀαβ
+          """)
+  void aReferenceNeedsNoEscapeToAscii(String raw, String text) throws IOException {
+    assertThat(read("a.mrc", marc8(raw))).isEqualTo(clean(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#####nam#a22#####3i#4500",
+        "^^^^^nam^a22^^^^^^a^4500",
+        "00000NAM  2200000 a 4500"
+      })
+  void leadersWithTheTag000NeedNoBlankLines(String leader) throws IOException {
+    String text = "=000  %1$s\n=001  1\n=245  10$aA\n=000  %1$s\n=001  2\n=245  10$aB\n\n";
+    assertThat(read("a.mrk", mrk(text.formatted(leader)))).hasSize(2);
+  }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -348,5 +349,14 @@ class ParquetReaderTest {
                 .getBytes(ISO_8859_1));
     assertThat(unknown.ids()).containsExactly("1", "2");
     assertThat(unknown.rejects).singleElement().asString().contains("names no calendar");
+  }
+
+  @Test
+  void sparksZoneMayHaveSingleDigits() {
+    Instant early = Instant.parse("1899-12-30T12:00:00Z");
+    for (String zone : List.of("GMT+8:00", "-8:00", "UTC+05:3", "+5:3", "GMT+8")) {
+      assertThat(new SparkCalendar(SparkCalendar.Kind.LEGACY, zone).instant(early))
+          .isEqualTo(early);
+    }
   }
 }
