@@ -6,7 +6,7 @@
 
 **Cause.** Only `sync` looked at datestamps for that.
 
-**Fix.** `Harvest` counts a dump as damaged if a later page has a record that may have changed since the first response. `sync` settles such doubts by another pass, so its pages are exempt, and so are those of `--whole`.
+**Fix.** `Harvest` counts a dump as damaged if a later page has a record that may have changed since the first response. `sync` settles such doubts by another pass, so [the pages that it fetches](sync-loses-a-slipped-record-of-saved-pages.md) are exempt, and so are those of `--whole`.
 
 **Test.** `HarvestsTest.aListThatChangedBetweenItsPagesRemovesNothing`.
 

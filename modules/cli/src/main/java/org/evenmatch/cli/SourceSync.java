@@ -134,7 +134,8 @@ final class SourceSync {
       if (!pages.files().isEmpty()) {
         ApiCall call =
             batch(ReadOptions.fromParameters(parameters::get), pages.dump())
-                .with("unfinished", pages.dump() && pages.mayLack() ? "true" : null);
+                .with("unfinished", pages.dump() && pages.mayLack() ? "true" : null)
+                .with("settled", pages.dump() ? "true" : null);
         JsonNode receipt = send(call, pages.marks(), UploadBody.of(pages.files()));
         report(pages.dump() ? "whole harvest" : "harvest", LoadCommand.summary(receipt), receipt);
       }

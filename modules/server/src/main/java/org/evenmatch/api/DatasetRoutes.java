@@ -70,6 +70,7 @@ final class DatasetRoutes {
                     "whole",
                     "allow_lost_fields",
                     "unfinished",
+                    "settled",
                     "rejects",
                     "renamed",
                     "after",
@@ -217,9 +218,10 @@ final class DatasetRoutes {
     boolean whole = request.flag("whole");
     boolean lostFields = request.flag("allow_lost_fields");
     boolean unfinished = request.flag("unfinished");
+    boolean settled = request.flag("settled");
     if (!request.flag("replace")) {
-      if (unfinished) {
-        throw Failure.badInput("unfinished needs replace");
+      if (unfinished || settled) {
+        throw Failure.badInput((unfinished ? "unfinished" : "settled") + " needs replace");
       }
       if (percent != null || whole || lostFields) {
         throw Failure.badInput(
@@ -232,7 +234,11 @@ final class DatasetRoutes {
       throw Failure.badInput("--max-shrink is a percentage from 0 to 100");
     }
     return new Replacement(
-        percent == null ? Replacement.DEFAULT.maxShrink() : percent, whole, lostFields, unfinished);
+        percent == null ? Replacement.DEFAULT.maxShrink() : percent,
+        whole,
+        lostFields,
+        unfinished,
+        settled);
   }
 
   private Object confirm(ApiRequest request) {

@@ -26,7 +26,7 @@ final class Fingerprints {
     return switch (name) {
       // Attempts of one request may differ in these.
       case "position", "seen", "rejects", "footer_bytes" -> List.of();
-      case "full", "whole", "allow_lost_fields", "unfinished", "renamed" ->
+      case "full", "whole", "allow_lost_fields", "unfinished", "settled", "renamed" ->
           request.flag(name) ? List.of("true") : List.of();
       case "publication", "before", "to" ->
           List.of(Long.toString(CatalogueRoutes.number(name, request.required(name))));

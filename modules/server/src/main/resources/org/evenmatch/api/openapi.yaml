@@ -324,6 +324,10 @@ paths:
           in: query
           description: With replace, states that the dump may lack records of its source. It then holds all that it lacks, even with whole.
           schema: {type: boolean}
+        - name: settled
+          in: query
+          description: With replace, states that no record has slipped between the pages of a harvest, as a second pass can show.
+          schema: {type: boolean}
         - name: renamed
           in: query
           description: >-

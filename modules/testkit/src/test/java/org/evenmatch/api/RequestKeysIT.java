@@ -51,7 +51,7 @@ class RequestKeysIT {
           "source=t&file=b.csv&format=csv&id=v&encoding=latin1&delimiter=,&skip_rows=1"
               + "&oai_prefix=x&partitions=text&replace=false&max_shrink=11&whole=true"
               + "&allow_lost_fields=true&prefixed_ids=true&later_wins=true&full=true&max_churn=6"
-              + "&suppressed=942$n=1&unfinished=true&pad=9&after=0&mark=a=b"
+              + "&suppressed=942$n=1&unfinished=true&settled=true&pad=9&after=0&mark=a=b"
               + "&ids=x&to=1&keep=3&renamed=true&publication=2&before=2&sha256="
               + "b".repeat(64));
 
@@ -60,7 +60,7 @@ class RequestKeysIT {
       query(
           "skip_rows=0&max_shrink=1e1&whole=false&allow_lost_fields=false&prefixed_ids=false"
               + "&unfinished=false&later_wins=false&full=false&max_churn=5.0&publication=01&before=01&rejects=true"
-              + "&keep=9e1&renamed=false&footer_bytes=0&seen=7&sha256="
+              + "&keep=9e1&settled=false&renamed=false&footer_bytes=0&seen=7&sha256="
               + "A".repeat(64));
 
   /** These need another option or file, so they are refused before the key is looked at. */

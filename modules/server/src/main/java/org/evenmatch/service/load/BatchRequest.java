@@ -170,7 +170,8 @@ record BatchRequest(
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(asked, options, replacement);
     Renaming table = readTable(fingerprint, files);
-    DumpGaps gaps = new DumpGaps(step != null || (replacement != null && replacement.whole()));
+    DumpGaps gaps =
+        new DumpGaps(replacement != null && (replacement.settled() || replacement.whole()));
     if (replacement != null && replacement.unfinished()) {
       gaps.statedUnfinished();
     }

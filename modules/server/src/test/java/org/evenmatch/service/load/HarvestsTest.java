@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.ProgressTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,6 +212,19 @@ class HarvestsTest extends DatasetsFixture {
     assertThat(
             harvest(Replacement.DEFAULT, dated(0, changed), dated(1, old), dated(2, old)).removed())
         .isOne();
+  }
+
+  @Test
+  void marksOfProgressDoNotSettleAHarvest() throws IOException {
+    String[] pages = {dated(0, "2026-04-01"), dated(1, "2026-04-01"), dated(2, "2026-05-02")};
+    load("s", false, rows(0, 4));
+    Caller syncing = caller("sync").taking(ProgressTable.Step.parse(0, List.of("holding=1")));
+    assertHolds(
+        datasets.load("d", syncing, OPTIONS, Replacement.DEFAULT, files("a.xml", pages), null),
+        1,
+        "may have slipped");
+    load("s", false, rows(0, 4));
+    assertThat(harvest(new Replacement(10, false, false, false, true), pages).removed()).isOne();
   }
 
   private static String dated(int number, String datestamp) {

@@ -86,9 +86,9 @@ class HeldRecordsTest extends NightsFixture {
     int first = 0;
     for (Replacement doubted :
         List.of(
-            new Replacement(10, false, false, true),
-            new Replacement(10, true, false, true),
-            new Replacement(100, false, false, true))) {
+            new Replacement(10, false, false, true, false),
+            new Replacement(10, true, false, true, true),
+            new Replacement(100, false, false, true, false))) {
       first++;
       assertHolds(send(doubted, rows(first, 100, "v")), first, "may lack records");
     }
