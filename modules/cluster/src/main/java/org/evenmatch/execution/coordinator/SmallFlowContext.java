@@ -367,7 +367,8 @@ final class SmallFlowContext implements FlowContext {
             && tasks.stream().allMatch(task -> task.worker().equals(self.member().id()));
     boolean isLight =
         tasks.stream().allMatch(task -> task.comparisons() == 0)
-            && share().isSooner(tasks, threads(workersFor(demand)), leader.nanosInProcess.sum());
+            && share()
+                .isSooner(tasks, threads(workersFor(demand)), (double) leader.nanosInProcess.sum());
     return (isOwn || isLight)
         && LocalStages.inputsOf(tasks).stream()
             .allMatch(
