@@ -27,6 +27,8 @@ Each row is a commit of its own, but for the second to fourth, which share one.
 
 In the simulated time of `LateTasksTest`, a stage of eight tasks of 100 ms ends within 0.15 s when calm, within 0.3 s if a worker is paused, and within 0.45 s if a task stands still. The next round leaves the paused worker out.
 
+In a second trace, a new leader's first tiles waited 1.5 s for a worker that had stopped with the old leader. Once most workers have called a leader, those that have not now come last. We have not timed that.
+
 ## The balance limits repeats
 
 The report counts every worker that scored a pair. A spare that repeats a task is one more, and may score little before the first attempt ends. That lowers the mean by a ninth among eight workers, and by a quarter among three.

@@ -27,8 +27,15 @@ public final class Roster {
 
   /** These workers in the given order, but with the slow ones last, and then the silent ones. */
   public List<String> rank(List<String> ids, long now) {
+    // One that has not called a new leader when most have was probably lost with the last.
+    boolean mostHeard =
+        2 * ids.stream().map(workers::find).filter(it -> it != null && it.sequence != 0).count()
+            > ids.size();
+    Comparator<WorkerState> order =
+        Comparator.comparing((WorkerState worker) -> mostHeard && worker.sequence == 0)
+            .thenComparing(order(now));
     return ids.stream()
-        .sorted(Comparator.comparing(workers::find, Comparator.nullsLast(order(now))))
+        .sorted(Comparator.comparing(workers::find, Comparator.nullsLast(order)))
         .toList();
   }
 

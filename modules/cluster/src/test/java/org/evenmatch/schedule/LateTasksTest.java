@@ -82,6 +82,16 @@ final class LateTasksTest {
   }
 
   @Test
+  void aNewLeaderPassesOverAWorkerThatHasNotCalledOnceMostHave() {
+    UniformStage term = new UniformStage(ids.size());
+    term.machines.get(30).work();
+    assertThat(term.scheduler.roster.rank(ids, term.now)).isEqualTo(ids);
+
+    term.machines.stream().skip(1).forEach(Machine::work);
+    assertThat(term.scheduler.roster.rank(ids, term.now)).endsWith(ids.getFirst());
+  }
+
+  @Test
   void upkeepLeavesTheRoundsWorkersAlone() {
     RunSchedule upkeep = stage.scheduler.open(new RunKey("upkeep", 0));
     upkeep.giveWay();

@@ -220,6 +220,8 @@ final class SmallFlowContext implements FlowContext {
   @Override
   public void expectComparisons(long pairs) {
     demand = demand.max(new Demand(0, pairs));
+    // The flow is about to choose who scores them.
+    rankedSet = null;
   }
 
   @Override
