@@ -29,6 +29,23 @@ In the simulated time of `LateTasksTest`, a stage of eight tasks of 100 ms ends 
 
 In a second trace, a new leader's first tiles waited 1.5 s for a worker that had stopped with the old leader. Once most workers have called a leader, those that have not now come last. We have not timed that.
 
+## On five local nodes
+
+Five nodes of two threads shared four cores of a busy machine, with 270,000 records. The code before and with only these changes ran in turn, and every audit passed.
+
+```sh
+benchmarks/current.sh --five-fields --scale 0.0003 --threads 2 --memory 1500m --warm 15 --samples 0 --quiet-within 2 \
+  --look-ups 20 --matches 2 --seconds 25 --changes 50 --dump-every 0 day
+```
+
+| | before | after |
+| --- | --- | --- |
+| median wait, s | 0.88, 0.66, 0.75 | 1.11, 0.81, 0.53 |
+| slowest 1%, s | 1.61, 1.59, 1.43 | 2.05, 1.61, 1.08 |
+| processor seconds | 81, 79, 79 | 83, 79, 81 |
+
+Other work on the machine varied, so these show neither a gain nor a loss. With both clusters on the same four cores at once, the medians were 5.46 and 5.54 s.
+
 ## The balance limits repeats
 
 The report counts every worker that scored a pair. A spare that repeats a task is one more, and may score little before the first attempt ends. That lowers the mean by a ninth among eight workers, and by a quarter among three.
