@@ -54,7 +54,6 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   private final ReplicaMaintenance maintenance = new ReplicaMaintenance();
   private final AwaitedFiles awaited = new AwaitedFiles();
   private final Cluster cluster;
-  private final Rpc rpc;
   private final ReplicaDisk disk;
   private final StoreNodes nodes;
   private final FileLookup lookup;
@@ -101,7 +100,6 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   private FileStore(
       ReplicaDisk disk, Cluster cluster, Rpc rpc, MemoryBudget budget, Duration shortestHedge) {
     this.cluster = cluster;
-    this.rpc = rpc;
     this.disk = disk;
     nodes = new StoreNodes(cluster);
     lookup = new FileLookup(cluster.metadata());
