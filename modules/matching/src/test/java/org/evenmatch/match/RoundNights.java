@@ -268,7 +268,8 @@ final class RoundNights {
                   .orElseThrow()
                   .number();
           VersionRows rows = new VersionRows(job);
-          rows.add(tables.rows().find(files, number).findFirst().orElseThrow().reader());
+          rows.add(
+              tables.rowsOf(files, number).stream().findFirst().orElseThrow().value().reader());
           RecordChunk stored = rows.take();
           assertThat(stored.ids().text(0)).isEqualTo(id);
           job.loadedFields()
@@ -335,7 +336,7 @@ final class RoundNights {
     stages.clear();
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("submit")) {
+          if (method.getName().startsWith("submit")) {
             stages.add((String) arguments[0]);
           }
           try {
