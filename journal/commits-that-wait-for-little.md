@@ -42,12 +42,12 @@ If a delegate is silent for 0.4 s, its nodes are asked through the others.
 ## Measured
 
 **None of this was timed on real machines, and the local runs show no gain.** They had 180,000 records on nine nodes that shared four cores of a busy machine, with 10 changes a second. Every checked answer was right.
-Cells give the median wait and the slowest 1%, in seconds, one run each.
+Cells give the median wait and the slowest 1%, in seconds, of single runs. In the run with 3.4 s, two pauses fell into one change's rounds, beside a compaction and an archive.
 
 | fault | before | after |
 | --- | --- | --- |
 | The leader and another node stop for good | 0.6; 6.1 | 0.7; 5.9 |
-| Every 2 s another node stops for 0.9 s | STALL |
+| Every 2 s another node stops for 0.9 s | 0.9; 1.4 | 0.9; 3.4, and in a second run 0.8; 1.6 |
 
 Nine nodes have no delegates and little to heal, and their rounds are shorter than a pause. `SlowHoldersTest`, `AttendanceTest` and `RepairPriorityTest` show each wait's absence, with nodes that never answer.
 

@@ -197,7 +197,7 @@ final class Attendance {
       int count = 0;
       for (String node : nodes) {
         Seat seat = asked.get(node);
-        if (seat != null && seat.vouchedAt < from && seat.open > 0 && !seat.isAbsent(now)) {
+        if (seat != null && seat.vouchedAt < from && seat.mayAnswer(now)) {
           count++;
         }
       }
@@ -220,6 +220,9 @@ final class Attendance {
 
     int open;
 
+    /** Since when calls have been open without a break. */
+    long openSince;
+
     Seat(String boot) {
       this.boot = boot;
     }
@@ -229,6 +232,7 @@ final class Attendance {
         silentSince = begins;
         failedAt = 0;
       }
+      openSince = open == 0 ? begins : openSince;
       askedAt = begins;
       open++;
     }
@@ -242,6 +246,11 @@ final class Attendance {
       } else if (begun >= vouchedAt) {
         failedAt = Math.max(now, begun);
       }
+    }
+
+    /** One whose calls had all failed gets its time again, as it may have come back since. */
+    boolean mayAnswer(long now) {
+      return open > 0 && (!isAbsent(now) || now - openSince < silenceNanos);
     }
 
     long knownUntil(long now) {
