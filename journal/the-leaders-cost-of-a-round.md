@@ -34,7 +34,7 @@ Two more changes rest on arithmetic alone. Among 1,000 members only the first 16
 Now the first 80 do at any size, as at 200. In a full job that about doubles the leader's packets, which [cost a twentieth of a core](gateways.md#measured).
 
 A commit used the latest roll call of the storage nodes. As rounds overlap, that was often the next round's, which among 1,000 nodes pauses up to 0.3 s and then waits for the slowest.
-It now takes the last one that has ended, if that began within its own round and the last 2 s (`Attendance`).
+It now takes the last one that has ended, if that began within its own round and the last 2 s (`Attendance`). Later, answers came to [count node by node](commits-that-wait-for-little.md).
 
 ## Wrong guesses
 
@@ -46,7 +46,7 @@ It now takes the last one that has ended, if that began within its own round and
 
 | option | why not |
 | --- | --- |
-| Move the small stages off the leader. | They had 108 samples. On a worker each costs a round trip and synced files, a dozen times a round, and one machine cannot show which is less. |
+| Move the small stages off the leader. | They had 108 samples. On a worker each costs a round trip and synced files, a dozen times a round, and one machine cannot show which is less. On 270 machines [the leader was quicker](no-machine-holds-a-round-up.md). |
 | Encode answers outside the state's lock. | A query may answer with a view of the state. The large answers were the audits'. |
 | Digests for parts of a node's copies | The leader would still walk all of them to list one part. |
 | Tell a worker only of the runs that may use it. | A worker drops the partitions of a run that it no longer hears of, and a run's workers can change. So every answer still has all runs, and only its time differs. |

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -243,7 +244,36 @@ final class StepLog implements AutoCloseable {
   /** Those of the inherited files, and of the input that readers need too, that lack copies. */
   List<FileRef> endangered(Flow.Commit commit) {
     return leader.files.endangered(
-        inherited(commit), List.of(key.id()), deferred ? List.of(round) : List.of());
+        inherited(commit), List.of(key.id()), List.of(deferred ? round : commitsRoll()));
+  }
+
+  /** A logged run may have lasted long, so only calls since its commit began count for it. */
+  private String commitsRoll() {
+    return key.id() + " commit";
+  }
+
+  /**
+   * Has the run's own files saved or confirmed, beside the search for endangered ones.
+   *
+   * @param unread inherited files that a holder must yet verify
+   * @return them with their holders, or empty if inherited files lack copies or may be damaged
+   */
+  Optional<List<FileRef>> confirmAtOnce(Flow.Commit commit, List<FileRef> unread) {
+    FutureTask<List<FileRef>> saving = new FutureTask<>(() -> files.saveOrRestore(own(commit)));
+    Thread.startVirtualThread(saving);
+    try {
+      boolean isRead = leader.files.unverified(unread).isEmpty();
+      if (!deferred) {
+        leader.files.callRoll(commitsRoll());
+      }
+      boolean isSafe = isRead && endangered(commit).isEmpty();
+      // A slow node may answer the roll while it confirms the new files.
+      boolean mayChange = isRead && !saving.isDone();
+      return Optional.of(Waits.result(saving))
+          .filter(_ -> isSafe || (mayChange && endangered(commit).isEmpty()));
+    } finally {
+      saving.cancel(true);
+    }
   }
 
   /**
