@@ -54,7 +54,7 @@ record ContentChanges(
       return NONE;
     }
     ToLongFunction<DigestVersions.Versions> costs = DigestVersions.costs(all);
-    flow.expect(all.stream().mapToLong(costs).sum());
+    flow.expect((double) all.stream().mapToLong(costs).sum());
     return new ContentChanges(
         FileShares.plan(flow, "content-shares", all, DigestVersions.Versions::file, costs, LIMITS),
         costs,
@@ -83,7 +83,7 @@ record ContentChanges(
                             List.of(),
                             share.worker(),
                             0,
-                            share.items().stream().mapToLong(costs).sum()))
+                            (double) share.items().stream().mapToLong(costs).sum()))
                 .toList());
   }
 }
