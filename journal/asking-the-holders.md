@@ -20,18 +20,26 @@ The trace showed that calls are quick, and that spread stages are slow. A stage 
 | A holder digests the few rows of its segment (`DigestVersions.Versions`). | One fan-out replaces a read for each segment. The asker fetches no old file. |
 | Holders search the id indexes (`FindEarlierRows.Search`). | One fan-out replaces two reads for each 32 batches. |
 | Holders make the archive's images (`StoredImages`). | The archive fetches no old file either. It asks about eight segments at a time, as rounds need the same holders. |
-| Filters and small pieces are read side by side, and beside the call (`HolderProbes`). | A cold probe waits twice, or three times if a large layer has one of few keys. It waited once for each block. |
+| Filters and small pieces are read side by side, and beside the call (`HolderProbes`). | A cold probe waits once, or twice if a large layer has one of few keys. It waited once for each block. |
 | Several tables share a call (`LayeredTable.probeAll`). | `compare` has one fan-out, not two. |
 | A window of keys is sized by the table's rows, and answers that were cut short share a second call. | 3,000 keys of small rows take one call, not three for each layer. |
-| `find` searches all further layers at once, when one has had to wait. | A cold `entity` waits three or four times for each table, and no longer for each layer. |
+| `find` searches all layers at once, when one has to wait. | A cold `entity` waits two or three times for each table, and no longer for each layer. |
 | Merges, the first stage of the entities and the index fetch their small files together (`FetchedRanges`). | One wait replaces one or more for each file. |
 | Look-ups are planned at 50 µs a key, not 200, and a touched record at 120 µs, not 400. | A publication of 300 changes plans about 0.3 s, so it stays with the leader. |
 | One task repairs up to 2,000 touched records, not 400. Beyond eight tasks, each gets 1,000. | Such a round has no `label` and `group`. The dump's has about a quarter of the tasks, and so of the calls. |
 
 The plan counts a segment's reading only by the chance that the task's own node has it: its copies, divided by all holders of the task's files. That is 1% on 345 storage nodes and 60% on five, where the work still needs threads.
 
-The first version gave every layer a thread at once, which is one wait less when cold. But a warm `find` in eight layers then took 130 µs instead of 22, and three times the processor time.
-So threads start only after a read has taken half a millisecond (`Parallel.onceSlow`).
+Threads cost a warm look-up time. These are single runs of `find` in eight layers in memory, on a busy machine:
+
+| how layers are searched | median, µs | processor, µs |
+| --- | --- | --- |
+| In turn, as before | 22 | 80 |
+| A thread for each | 130 | 270 |
+| In turn, with threads once a read has taken 0.5 ms | 16 | 60 |
+| In turn on one thread, with more once that is 1 ms late (`Parallel.onceSlow`) | 110 | 150 |
+
+The last is built. The third reads a clock, which the table's packages may not, and it waits once more when cold. A source that could tell what it has cached would need no thread when warm.
 
 ## Counted
 

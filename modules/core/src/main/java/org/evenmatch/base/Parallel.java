@@ -1,8 +1,6 @@
 package org.evenmatch.base;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Overlaps blocking calls, such as reads from other nodes. */
 public final class Parallel {
-  /** A read that takes longer has had to wait. */
-  private static final long SLOW_NANOS = 500_000;
+  private static final Duration SLOW = Duration.ofMillis(1);
 
   private Parallel() {}
 
@@ -36,35 +33,23 @@ public final class Parallel {
   }
 
   /**
-   * Maps a few items as they are taken, for reads that a cache mostly answers sooner than a thread
-   * starts. Once one has had to wait, all the rest are started.
+   * Maps a few items by reads that a cache mostly answers sooner than a thread starts. One thread
+   * takes them in turn, and only if that is late do the rest get threads of their own.
    */
-  public static <T, R> Iterator<R> onceSlow(List<T> items, Function<T, R> function) {
-    Deque<T> left = new ArrayDeque<>(items);
-    Deque<Future<R>> started = new ArrayDeque<>();
-    return new Iterator<>() {
-      private boolean wasSlow;
-
-      @Override
-      public boolean hasNext() {
-        return !left.isEmpty() || !started.isEmpty();
+  public static <T, R> List<Future<R>> onceSlow(List<T> items, Function<T, R> function) {
+    List<FutureTask<R>> tasks =
+        items.stream().map(item -> new FutureTask<>(() -> function.apply(item))).toList();
+    Runnable inTurn = () -> tasks.forEach(FutureTask::run);
+    try {
+      if (tasks.size() <= 1) {
+        inTurn.run();
+      } else if (!Thread.startVirtualThread(inTurn).join(SLOW)) {
+        tasks.stream().filter(task -> !task.isDone()).forEach(Thread::startVirtualThread);
       }
-
-      @Override
-      public R next() {
-        while (wasSlow && !left.isEmpty()) {
-          T item = left.remove();
-          started.add(start(() -> function.apply(item)));
-        }
-        if (!started.isEmpty()) {
-          return Waits.result(started.remove());
-        }
-        long begun = System.nanoTime();
-        R result = function.apply(left.remove());
-        wasSlow = System.nanoTime() - begun > SLOW_NANOS;
-        return result;
-      }
-    };
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+    return List.copyOf(tasks);
   }
 
   /** Like {@link #map}, for long computations. */

@@ -132,7 +132,7 @@ final class HolderProbes {
     /** Returns those that are left to the holders. */
     private List<Lookup> readNear() {
       Parallel.onceSlow(near.stream().flatMap(Lookup::reads).toList(), Supplier::get)
-          .forEachRemaining(_ -> {});
+          .forEach(Waits::result);
       List<Lookup> filtered = near.stream().filter(each -> !each.index.isSmall()).toList();
       filtered.forEach(Lookup::dropDenied);
       return filtered.stream().filter(each -> each.probe.hashes().length > 0).toList();

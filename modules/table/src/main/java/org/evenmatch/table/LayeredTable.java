@@ -1,12 +1,13 @@
 package org.evenmatch.table;
 
-import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileList;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
@@ -131,7 +132,7 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
 
   /** The layers under the one that has the key are not waited for, and may fail. */
   private RowCursor lastWith(FileSource files, KeyedRow key, WantedKeys wanted) {
-    Iterator<RowCursor> searches =
+    List<Future<RowCursor>> searches =
         Parallel.onceSlow(
             layers().reversed(),
             layer -> {
@@ -139,8 +140,8 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
               rows.skipTo(key);
               return rows;
             });
-    while (searches.hasNext()) {
-      RowCursor rows = searches.next();
+    for (Future<RowCursor> search : searches) {
+      RowCursor rows = Waits.result(search);
       if (rows.isAt(key)) {
         return rows;
       }
