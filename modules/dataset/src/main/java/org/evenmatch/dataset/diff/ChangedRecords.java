@@ -88,7 +88,8 @@ public record ChangedRecords(
       List<RewrittenRange> few = RewrittenRange.ifFew(least).orElse(null);
       if (few != null) {
         for (RewrittenRange range : few) {
-          small.add(new CompareAppended.Group(range.after(), rows, range.before()));
+          small.add(
+              new CompareAppended.Group(range.after(), range.earlierRows(rows), range.before()));
         }
         rewritten = new Sides(name, new Snapshot(List.of()), new Snapshot(List.of()));
       }

@@ -29,6 +29,9 @@ record RewrittenRange(List<Batch> before, List<Batch> after) {
 
   private static final double NANOS_PER_ENTRY = 200;
 
+  /** Fetching so many stored bytes costs about as much as looking one record up. */
+  private static final long BYTES_PER_LOOK_UP = 4096;
+
   /** The places of two batches whose indexes differ at most in their deltas. */
   record Twins(int before, int after) {}
 
@@ -71,6 +74,12 @@ record RewrittenRange(List<Batch> before, List<Batch> after) {
             .mapToLong(pair -> FindEarlierRows.probes(after.get(pair.after), (int) ids))
             .sum();
     return NANOS_PER_ENTRY * entries() + FindEarlierRows.NANOS_PER_PROBE * probes;
+  }
+
+  /** The earlier batches themselves if they are small for their changes, and else the other way. */
+  EarlierRows earlierRows(EarlierRows lookUps) {
+    long bytes = before.stream().mapToLong(Batch::bytes).sum();
+    return bytes <= BYTES_PER_LOOK_UP * versions() / 2 ? new BatchRows(before) : lookUps;
   }
 
   /** They have the same order on both sides. */
