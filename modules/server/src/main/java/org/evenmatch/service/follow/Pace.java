@@ -33,9 +33,9 @@ final class Pace {
       return Math.min(last, before);
     }
 
-    /** Until so many rounds should end, of which the first has begun. A late one delays no job. */
-    private long left(int rounds, long now) {
-      return rounds == 0 ? 0 : since + rounds * usual() - now;
+    /** It is negative for a round that is late, which so delays no job. */
+    private long left(long now) {
+      return since + usual() - now;
     }
   }
 
@@ -48,19 +48,12 @@ final class Pace {
     publication = new Step(firstPublication);
   }
 
-  /**
-   * How long the next job should wait, if that is positive.
-   *
-   * @param toGroup the rounds whose jobs have committed, and that lack their entities
-   * @param toPublish those that have them
-   */
-  long delay(int toGroup, int toPublish, long now) {
-    long grouped = entities.left(toGroup, now);
-    long published = toPublish == 0 ? 0 : publication.left(toPublish + toGroup, now);
-    if (toGroup > 0) {
-      long first = entities.left(1, now) + toGroup * publication.usual();
-      published = Math.max(published, Math.max(first, grouped + publication.usual()));
-    }
-    return Math.max(grouped, published - entities.usual()) - job.usual();
+  /** How long the next job should wait, if that is positive, while the last round is grouped. */
+  long whileGrouping(long now) {
+    return entities.left(now) + Math.max(0, publication.usual() - entities.usual()) - job.usual();
+  }
+
+  long whilePublishing(long now) {
+    return publication.left(now) - entities.usual() - job.usual();
   }
 }

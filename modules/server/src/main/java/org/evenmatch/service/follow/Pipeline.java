@@ -11,13 +11,13 @@ import org.evenmatch.service.catalogue.Publisher;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the jobs and the entities of the next rounds while its caller publishes. Each of the three
+ * Runs the job and the entities of the next round while its caller publishes. Each of the three
  * steps takes the rounds in their order. It holds nothing that the log lacks, so a failure merely
- * ends it. See journal/three-steps-at-once.md.
+ * ends it. See journal/a-pipeline-of-rounds.md.
  */
 final class Pipeline implements AutoCloseable {
-  /** One for each step. */
-  private static final int MOST_ROUNDS = 3;
+  /** A third gains little on idle machines, and on busy ones slows the round that is due. */
+  private static final int MOST_ROUNDS = 2;
 
   /** What a round does before its publication. */
   interface Steps {
@@ -45,9 +45,7 @@ final class Pipeline implements AutoCloseable {
   private final List<Thread> threads;
 
   private final Deque<RunInfo> toGroup = new ArrayDeque<>();
-
-  /** Those that wait for the caller. */
-  private final Deque<Prepared> prepared = new ArrayDeque<>();
+  private final Deque<Prepared> toPublish = new ArrayDeque<>();
 
   private boolean publishing;
   private int most;
@@ -67,32 +65,27 @@ final class Pipeline implements AutoCloseable {
   }
 
   /**
-   * Takes the last answer as published, and waits for the next. That is the latest prepared round,
-   * which has the changes of all before it. A failed step throws once the rounds before it are out.
+   * Takes the last answer as published, and waits for the next. A failed step throws once the round
+   * before it is out.
    */
   synchronized Prepared next() {
     if (publishing) {
-      pace.publication.end(System.nanoTime());
+      long now = System.nanoTime();
+      pace.publication.end(now);
+      pace.publication.begin(now);
+      toPublish.removeFirst();
       publishing = false;
       most = MOST_ROUNDS;
       notifyAll();
     }
-    while (prepared.isEmpty()) {
+    while (toPublish.isEmpty()) {
       if (failure != null && (entitiesFailed || toGroup.isEmpty())) {
         throw failure;
       }
       await(Long.MAX_VALUE);
     }
-    Prepared latest = prepared.getLast();
-    Publisher.Fold fold = null;
-    for (Prepared each : prepared) {
-      fold = each.fold != null ? each.fold : fold;
-    }
     publishing = true;
-    prepared.clear();
-    pace.publication.begin(System.nanoTime());
-    notifyAll();
-    return new Prepared(latest.job, fold);
+    return toPublish.getFirst();
   }
 
   /** Runs that have started go on, and the next pipeline finds them. */
@@ -118,18 +111,19 @@ final class Pipeline implements AutoCloseable {
   }
 
   private synchronized void awaitRoom() {
-    while (true) {
-      int withCaller = publishing ? 1 : 0;
-      int toPublish = withCaller + Math.min(1, prepared.size());
-      long delay =
-          toGroup.size() + prepared.size() + withCaller < most
-              ? pace.delay(toGroup.size(), toPublish, System.nanoTime())
-              : Long.MAX_VALUE;
-      if (delay <= 0) {
-        return;
-      }
+    for (long delay; (delay = delay(System.nanoTime())) > 0; ) {
       await(delay);
     }
+  }
+
+  private long delay(long now) {
+    if (toGroup.size() + toPublish.size() >= most) {
+      return Long.MAX_VALUE;
+    }
+    if (!toGroup.isEmpty()) {
+      return pace.whileGrouping(now);
+    }
+    return toPublish.isEmpty() ? 0 : pace.whilePublishing(now);
   }
 
   private synchronized void committed(RunInfo job) {
@@ -169,11 +163,11 @@ final class Pipeline implements AutoCloseable {
     long now = System.nanoTime();
     pace.entities.end(now);
     pace.entities.begin(now);
-    if (!publishing) {
+    if (toPublish.isEmpty()) {
       pace.publication.begin(now);
     }
     toGroup.removeFirst();
-    prepared.add(round);
+    toPublish.add(round);
     notifyAll();
   }
 

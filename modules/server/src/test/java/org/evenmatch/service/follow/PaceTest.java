@@ -20,10 +20,8 @@ class PaceTest {
 
   @Test
   void theNextEntitiesAreToEndWithTheLastPublication() {
-    assertThat(pace.delay(0, 0, 0)).isNegative();
-    assertThat(pace.delay(0, 1, 5)).isEqualTo(15);
-    assertThat(pace.delay(1, 0, 0)).isEqualTo(30);
-    assertThat(pace.delay(1, 1, 0)).isEqualTo(70);
+    assertThat(pace.whilePublishing(5)).isEqualTo(15);
+    assertThat(pace.whileGrouping(0)).isEqualTo(30);
   }
 
   @Test
@@ -31,22 +29,21 @@ class PaceTest {
     pace.entities.end(100);
     pace.entities.end(100);
 
-    assertThat(pace.delay(1, 0, 0)).isEqualTo(80);
+    assertThat(pace.whileGrouping(0)).isEqualTo(80);
   }
 
   @Test
   void oneSlowPublicationDoesNotHoldTheNextJobBackButTwoDo() {
     pace.publication.end(90);
-    assertThat(pace.delay(0, 1, 0)).isEqualTo(20);
+    assertThat(pace.whilePublishing(0)).isEqualTo(20);
 
     pace.publication.end(80);
-    assertThat(pace.delay(0, 1, 0)).isEqualTo(50);
+    assertThat(pace.whilePublishing(0)).isEqualTo(50);
   }
 
   @Test
   void aLateStepHoldsNoJobBack() {
-    assertThat(pace.delay(0, 1, 500)).isNegative();
-    assertThat(pace.delay(1, 1, 500)).isNegative();
-    assertThat(pace.delay(1, 0, 500)).isNegative();
+    assertThat(pace.whilePublishing(500)).isNegative();
+    assertThat(pace.whileGrouping(500)).isNegative();
   }
 }

@@ -26,32 +26,28 @@ class PipelineTest implements Pipeline.Steps {
   private volatile Publisher.@Nullable Fold fold;
 
   @Test
-  void aJobAndEntitiesRunBesideAPublication() {
+  void theNextJobAndItsEntitiesRunBesideAPublication() {
     try (Pipeline pipeline = open(false)) {
       end("job 1", "entities 1");
       assertThat(pipeline.next().job().id()).isEqualTo("1");
 
       end("job 2");
       awaitStart("entities 2");
-      awaitStart("job 3");
+      assertThat(event("start of job 3")).isNotDone();
 
       end("entities 2");
       assertThat(pipeline.next().job().id()).isEqualTo("2");
+      awaitStart("job 3");
     }
   }
 
   @Test
-  void theLatestPreparedRoundIsPublishedWithTheFoldThatAnEarlierOneAdopted() {
+  void oneRoundAdoptsAFoldInBothItsSteps() {
     fold = FOLD;
     try (Pipeline pipeline = open(false)) {
-      end("job 1", "entities 1", "job 2", "entities 2", "job 3");
-      awaitStart("entities 3");
-      assertThat(event("start of job 4")).isNotDone();
+      end("job 1", "entities 1", "job 2", "entities 2");
 
-      Pipeline.Prepared round = pipeline.next();
-      assertThat(round.job().id()).isEqualTo("2");
-      assertThat(round.fold()).isEqualTo(FOLD);
-      end("entities 3");
+      assertThat(pipeline.next().fold()).isEqualTo(FOLD);
       assertThat(pipeline.next().fold()).isNull();
       assertThat(adopters).containsExactly("1");
     }
