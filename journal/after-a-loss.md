@@ -78,7 +78,7 @@ The lane itself, the loads' queue and the answers to other nodes stay cold. So d
 ## What still stands in the way
 
 - **Healing.** The election takes 3.5 s, the verdict 1.5, healing two nodes 5, and entities and publication 1. That is 11 s with a perfectly warm leader. Entities could be computed beside the healing, but only from a committed job.
-- **A dump is one round.** We estimate 13 s now. Computing the next job's entities beside the dump's publication would save 1.4 s more. Only a second chain would let small changes pass.
+- **A dump is one round.** We estimate 13 s now. Computing the next job's entities beside the dump's publication would save 1.4 s more. Only a second chain would let small changes pass. [The first](a-pipeline-of-rounds.md) was built later, and [the second](a-dump-by-its-changes.md) rejected.
 - **Silent compute nodes** hold a round up for 3 ms for each worker, so 3 s among 1,000. That is by the code, and was not played.
 - **Each roll call waits 1 s for a silent node,** until that counts as down.
 - **A slow leader leads for 6 to 8 s.** A quicker verdict would need the peers' probes sooner, or it would move the lead under common load.

@@ -18,4 +18,15 @@ It would miss a page that is dropped, read back wrongly, dropped again and read 
 
 `CheckedTable` keeps 32 bits for each 128 bytes in memory. The sum is an XOR over words, so a write need not read the line, and threads can set bits without a lock. Marks of rows became bits instead of bytes.
 
+**What the check cost.** A repeated dump of 3.6 million records went from 3.5-4.1 s to 5.1-5.5. Nearly all of that was building the table of digests: each row waited for three cache misses in turn, under one lock.
+A reader now keeps its last checked line, whole lines are written with a fresh sum, and the slots of 64 rows are fetched together. Every word that is used is still checked.
+These are the seconds of such a dump's table, look-ups and index, without parsing, in a cold process on four cores. Each build ran three times in turn, the third only twice and earlier.
+
+| | the table | all |
+| --- | --- | --- |
+| unchecked | 0.39-0.42 | 1.4-1.6 |
+| checked word by word | 1.31-1.53 | 2.6-3.2 |
+| checked by the line | 1.08-1.22 | 2.4-2.6 |
+| and fetched ahead | 0.52-0.56 | 1.6-2.0 |
+
 **Left as they were.** Partitions in `scratch/` carry their checksums from node to node. The embedded engine's files already had them, and are too many to keep open.

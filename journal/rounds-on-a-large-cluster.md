@@ -32,7 +32,7 @@ The first few dozen stay warm, and can keep all five giants prepared. A sub-bloc
 
 With a job of J and entities and a publication of P, a change waits up to 2 (J + P) in a plain loop. [We had judged](standing-orders.md#overlapping-rounds) by the mean, but the target is the slowest 1%.
 The lane now starts the next job P - J after a publication begins, going by the last round (`HeadStart`). The longest wait is then J + P + max(J, P), and a round ends every max(J, P).
-A publication keeps the one later job that builds on its own. A new leader publishes the latest job, as before.
+A publication keeps the one later job that builds on its own. A new leader publishes the latest job, as before. [A pipeline](a-pipeline-of-rounds.md) has since replaced `HeadStart`.
 
 ## Upkeep held rounds up
 
@@ -103,7 +103,7 @@ What is left is flat. In the rounds of 5,000, fetching and normalizing partners 
 
 ## What still stands in the way
 
-- **A dump is still one round, which the small changes wait for.** To let them pass, a snapshot would have to leave out one source's later batches, and a second chain would have to catch up and take over. A position would then no longer tell what is published. Not built.
+- **A dump is still one round, which the small changes wait for.** To let them pass, a snapshot would have to leave out one source's later batches, and a second chain would have to catch up and take over. A position would then no longer tell what is published. Not built, but [comparing a dump](a-dump-by-its-changes.md) now costs by its changes.
 - **Result files still grow with the bytes of new pairs,** by one for each 2 to 4 MiB of tiles, until the next full job. Small blocks' pairs of over 1 MiB in one round keep a file for each shard, and tiles of over 32 MiB keep all theirs.
 - **The pairs of a giant's member cost more to look up once tiles are joined.** It reads all that later rounds have added to its giant, and no longer one task's file of each round. Joining by sub-block would mend that, but sub-blocks are numbered anew in each round.
 - The leader still walks the analysis to sum its bytes, and the list of batches a few times. We estimate 50 ms a round at that size.
