@@ -1,9 +1,16 @@
 package org.evenmatch.table;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileList;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
@@ -80,7 +87,31 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
 
   /** The same, with the pages of all but small pieces read on the nodes that hold them. */
   public RowCursor probe(FileSource files, FileWork.Runner holders, long[] hashes) {
-    return live(new HolderProbes(files, holders, WantedKeys.of(hashes)).open(layers()));
+    return probeAll(files, holders, List.of(new Lookup(this, hashes))).getFirst();
+  }
+
+  /** Some sorted hashes or numbers, to be looked up in a table. */
+  public record Lookup(LayeredTable table, long[] hashes) {}
+
+  /** Probes several tables, whose holders are asked together. */
+  public static List<RowCursor> probeAll(FileSource files, List<Lookup> lookups) {
+    FileWork.Runner holders = files.holders();
+    return holders != null
+        ? probeAll(files, holders, lookups)
+        : lookups.stream().map(each -> each.table.probe(files, each.hashes)).toList();
+  }
+
+  private static List<RowCursor> probeAll(
+      FileSource files, FileWork.Runner holders, List<Lookup> lookups) {
+    HolderProbes probes = new HolderProbes(files, holders);
+    List<Function<SortedTable, RowCursor>> readers =
+        lookups.stream()
+            .map(each -> probes.add(each.table.layers(), WantedKeys.of(each.hashes)))
+            .toList();
+    probes.send();
+    return IntStream.range(0, lookups.size())
+        .mapToObj(at -> lookups.get(at).table.live(readers.get(at)))
+        .toList();
   }
 
   /** The values of one key, in order. They are read as the stream is. */
@@ -102,16 +133,23 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
     return rows.stream().filter(row -> row.key().equals(key.key())).map(KeyedRow::value);
   }
 
-  /** The layers under the one that has the key are not read. */
+  /** The layers under the one that has the key are not waited for, and may fail. */
   private RowCursor lastWith(FileSource files, KeyedRow key, WantedKeys wanted) {
-    for (SortedTable layer : overlays.reversed()) {
-      RowCursor rows = layer.read(files, wanted, READ_BYTES);
-      rows.skipTo(key);
+    Iterator<RowCursor> searches =
+        Parallel.onceSlow(
+            layers().reversed(),
+            layer -> {
+              RowCursor rows = layer.read(files, wanted, READ_BYTES);
+              rows.skipTo(key);
+              return rows;
+            });
+    while (searches.hasNext()) {
+      RowCursor rows = searches.next();
       if (rows.isAt(key)) {
         return rows;
       }
     }
-    return base.read(files, wanted, READ_BYTES);
+    return RowCursor.of(List.of());
   }
 
   private RowCursor read(FileSource files, WantedKeys keys) {
