@@ -41,7 +41,7 @@ The figures are where the slowest 1% begins, in seconds, in three calm parts and
 | --- | --- | --- |
 | second pair; three rounds | 5.0, 3.1, 1.9; 8.7 | 6.6, 3.0, 2.2; 12.9 |
 | first pair; three rounds | 6.5, 3.1, 3.3; 7.7 | 6.3, 2.0, 2.0; 7.9 |
-| second pair; two rounds | OLD3 | NEW3 |
+| second pair; two rounds | 7.3, 4.4, 3.4; 7.0 | 7.9, 4.1, 3.3; 8.1 |
 
 With 900,000 records on four cores, one after the other, the old lane had 4.1, 2.1 and 5.3 s, and three rounds 6.5, 2.5 and 6.8.
-**These runs show no gain.** Their cores were full, and a pipeline can only use what is idle.
+**These runs show no gain, and do not rule out a loss beside dumps.** The second pair was the slower one in both runs that swapped them. All cores were full, and a pipeline can only use what is idle.

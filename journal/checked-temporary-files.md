@@ -20,7 +20,7 @@ It would miss a page that is dropped, read back wrongly, dropped again and read 
 
 **What the check cost.** A repeated dump of 3.6 million records went from 3.5-4.1 s to 5.1-5.5. Nearly all of that was building the table of digests: each row waited for three cache misses in turn, under one lock.
 A reader now keeps its last checked line, whole lines are written with a fresh sum, and the slots of 64 rows are fetched together. Every word that is used is still checked.
-These are the seconds of such a dump's table, look-ups and index, without parsing, in a cold process on four cores. Each build ran three times in turn, the third only twice and earlier.
+These are the seconds of such a dump's table, look-ups and index, without parsing, in a cold process on four cores. Each build ran three times in turn, but the third row only twice and earlier.
 
 | | the table | all |
 | --- | --- | --- |
