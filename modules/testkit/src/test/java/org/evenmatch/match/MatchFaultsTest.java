@@ -124,7 +124,7 @@ class MatchFaultsTest {
         result -> {
           MatchResult.Analysis analysis = Wire.decode(result, MatchResult.class).analysis();
           JobTables tables = StoredAnalysis.read(files, analysis.file()).orElseThrow().tables();
-          assertThat(tables.keys().storedRows()).isEqualTo(2 * records);
+          assertThat(tables.keys().storedRows()).isEqualTo(2L * records);
           assertThat(
                   tables.rowsOf(files, LongStream.range(0, records).toArray()).stream()
                       .map(row -> VersionRows.idOf(row.value()).toString())
