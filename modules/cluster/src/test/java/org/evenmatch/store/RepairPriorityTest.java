@@ -6,17 +6,20 @@ import static org.evenmatch.store.StoreFixture.bytes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Slowness;
+import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.StandingOrder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,9 +28,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's healing, step by step. The clock stands still, and orders run when they are let. */
 class RepairPriorityTest {
+  private static final Duration ONE_CALL = Duration.ofSeconds(1);
+
   private final Orders orders = new Orders();
   private final AwaitedFiles awaited = new AwaitedFiles();
-  private final Set<String> absent = new HashSet<>();
+  private final Map<String, Duration> absent = new HashMap<>();
   @TempDir private Path root;
   private StoreFixture fixture;
   private Leadership leadership;
@@ -197,9 +202,56 @@ class RepairPriorityTest {
     follow();
     fixture.cluster.setSlow("n1", Slowness.ANSWERS);
     fixture.cluster.setSlow("n2", Slowness.SYNCS);
-    absent.addAll(List.of("n2", "n3"));
+    List.of("n2", "n3").forEach(node -> absent.put(node, ONE_CALL));
 
     assertThat(step()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatKeepsMissingTheRollIsHealedWithoutTheDetector() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    follow();
+    absent.put("n1", ONE_CALL.multipliedBy(2));
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(4);
+  }
+
+  @Test
+  void aLateOrderIsRepeatedWithAnotherTargetAndSource() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    follow();
+    fixture.kill("n1");
+    List<Runnable> late = step();
+    assertThat(step()).isEmpty();
+
+    pass(Duration.ofSeconds(2));
+    fixture.calls.clear();
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(3);
+
+    late.forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(4);
+    assertThat(
+            fixture.calls.stream()
+                .filter(it -> it.endsWith("store.read"))
+                .map(it -> it.split(" ", -1)[1]))
+        .containsExactlyInAnyOrder("n2", "n3");
+  }
+
+  @Test
+  void theLastOrderOfManyIsRepeatedSoon() {
+    List<FileRef> files = IntStream.range(0, 40).mapToObj(_ -> storeOn("n1", "n2", "n3")).toList();
+    follow();
+    fixture.kill("n1");
+    List<Runnable> sent = step();
+    pass(Duration.ofMillis(100));
+    sent.stream().skip(1).forEach(Runnable::run);
+    assertThat(step()).isEmpty();
+
+    pass(Duration.ofMillis(400));
+    step().forEach(Runnable::run);
+    assertThat(files).allMatch(file -> fixture.goodCopies(file).size() == 3);
   }
 
   @Test
@@ -238,6 +290,28 @@ class RepairPriorityTest {
     assertThat(fixture.goodCopies(other)).hasSize(2);
   }
 
+  @Test
+  void whatRoundsKeepComesBeforeAUsersJobAlthoughNoCommitAsksYet() {
+    FileRef kept = storeOn("n1", "n2", "n3");
+    String job =
+        fixture.cluster.read(
+            state -> {
+              CompactionFixture loads = new CompactionFixture(root, state, new MemoryFiles());
+              loads.load("a", false, List.of());
+              return loads.startJob();
+            });
+    FileRef other = fixture.adopt(fixture.store("n1").sink(job).save(bytes(9), 9));
+    follow();
+    fixture.kill("n1");
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(kept)).hasSize(3);
+    assertThat(fixture.goodCopies(other)).hasSize(2);
+
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(other)).hasSize(3);
+  }
+
   private void follow() {
     fixture.cluster.read(
         state -> {
@@ -248,7 +322,7 @@ class RepairPriorityTest {
 
   private void fallSilent(String node) {
     fixture.cluster.setSlow(node, Slowness.ANSWERS);
-    absent.add(node);
+    absent.put(node, ONE_CALL);
   }
 
   private FileRef storeOn(String... holders) {

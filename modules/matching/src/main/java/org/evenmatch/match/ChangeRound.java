@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.JobTables;
 import org.evenmatch.analysis.LiveVersions;
+import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.ChangeScope;
@@ -39,6 +41,9 @@ record ChangeRound(
   /** See {@link ChangeScope#ofFew}. */
   private static final int FEW_IN = 200;
 
+  /** More versions take longer to prepare for a pass of the stored blocks than that pass saves. */
+  private static final int MOST_READ_TWICE = 2048;
+
   /**
    * The manifest is that of the new layer, and the findings count the whole snapshot.
    *
@@ -47,7 +52,7 @@ record ChangeRound(
   MatchPass run(FlowContext flow) {
     long versions = diff.cameRecords() + diff.wentRecords();
     flow.phase("analysis");
-    StoredAnalysis parent = this.parent.withBlocks(SubBlockJoins.run(flow, this.parent.blocks()));
+    Supplier<List<StoredBlock>> joining = SubBlockJoins.start(flow, parent.blocks());
     flow.expect(versions * LEAST_NANOS_PER_VERSION);
     RunJob.share(flow, yaml);
     JobTables tables = Objects.requireNonNull(parent.tables());
@@ -58,10 +63,11 @@ record ChangeRound(
     int[] sizes = parent.storedSizes();
     boolean[] stored = new boolean[sizes.length];
     IntStream.range(0, sizes.length).forEach(number -> stored[number] = sizes[number] >= 0);
-    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN);
+    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
     PlanResources asking = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "askers");
     Partners partners = new Partners(flow, asking, tables, live, changed, scope, sizes);
-    LightCosts costs = LightCosts.of(job.model());
+    StoredAnalysis joined = parent.withBlocks(joining.get());
+LightCosts costs = LightCosts.of(job.model());
     BreakEven breakEven = new BreakEven(found, costs);
     PlanResources resources =
         PlanResources.forChanges(
@@ -74,7 +80,9 @@ record ChangeRound(
                 + costs.nanos(partners.hits(), 0, partners.pairsAtMost()));
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
-    double rows = Math.max(1, snapshot.rows());
+    boolean storedFirst = versions <= MOST_READ_TWICE && partners.storedMembers() > 0;
+ double rows = Math.max(1, snapshot.rows());
+    RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;
     try {
       breakEven.forecast(parent.leastTiles(), versions / rows, partners.hits());
@@ -95,17 +103,18 @@ record ChangeRound(
                   diff.wentRecords(),
                   partners.postings(),
                   largeRows,
-                  resources),
-              scope,
-              parent.blocksByKey(),
+                  resources), storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
+              joined.blocksByKey(),
               breakEven);
       pass =
           MatchPass.run(
               flow,
               job,
               input,
-              plan -> new AnalysisReportBuilder(plan, snapshot).after(flow, found, diff.batches()),
-              parent::after);
+              plan ->
+                  new AnalysisReportBuilder(plan, snapshot)
+                      .after(flow, found, before, diff.batches()),
+              (plan, saved) -> joined.after(plan, saved, before));
     } catch (FullJobNeeded needed) {
       partners.release();
       throw needed;

@@ -2,6 +2,7 @@ package org.evenmatch.dataset.segment;
 
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public record Part(FileRef file, @Nullable Extent extent) {
   public int size() {
     return extent == null ? file.size() : extent.size();
+  }
+
+  public FileRange range() {
+    return new FileRange(file, extent == null ? 0 : extent.offset(), size());
   }
 
   /** The same without the file's holders, as data sets list it. */
