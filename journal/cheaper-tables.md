@@ -28,7 +28,7 @@ We counted each task's bytes on ten local nodes, three of them compute nodes, wi
 
 So the older stages are as they were, and the tables had more than doubled the bytes. The machine was shared, and the time of unchanged stages differed by up to a quarter between runs.
 
-The logs of 270 real machines showed three more causes:
+On 270 real machines, 0.7.0's warm jobs took 23.0 and 19.9 s with 351 MB a worker, and the code before this change 41 to 57 s with 670 MB. Their logs showed three more causes:
 
 - The tables began only when the last shard was counted, at second 16 of 34, and ended the job. Cores had been idle for nearly half of the first seven seconds.
 - They fetched the postings so late that tasks of `keys` ran again for a node that had been given up meanwhile.
