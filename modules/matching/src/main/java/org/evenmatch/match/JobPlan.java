@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.change.ChangeScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.change.ChangeScope;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.plan.Planner;
@@ -98,9 +98,6 @@ record JobPlan(
               ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"), input.holders());
-      if (input.tables() != null) {
-        input.tables().startRows(round);
-      }
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
       if (tiles.isEmpty() && input.breakEven() != null) {
@@ -109,7 +106,7 @@ record JobPlan(
       long tilePairs = planner.pairs() + blocks.stream().mapToLong(it -> it.block().owned()).sum();
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, tilePairs);
       if (input.tables() != null) {
-        input.tables().startKeys(round);
+        input.tables().start(round);
       }
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(

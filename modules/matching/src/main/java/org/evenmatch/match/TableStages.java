@@ -120,27 +120,20 @@ final class TableStages {
   }
 
   /**
-   * Starts a full job's rows. They need no result of any stage, and so fill the waits of those that
-   * follow. Any earlier, they would keep fast workers from taking the keys of slow ones.
+   * Starts a full job's tables, to fill the waits of the exchange. Any earlier, their copies would
+   * hold up stages for which all workers wait. A further round saves only the keys again. Each task
+   * for those costs a request to every worker, so a thread has only one.
    */
-  void startRows(AnalysisRound round) {
-    if (startsEarly(round) && earlyRows == null) {
+  void start(AnalysisRound round) {
+    if (!startsEarly(round)) {
+      return;
+    }
+    if (earlyRows == null) {
       earlyRows = flow.submitFiller("rows", SaveTablesWork.Summary.class, rowTasks(rowMerge()));
     }
-  }
-
-  /**
-   * The same for its keys, which a further round saves again. Each task costs a request to every
-   * worker, so a thread has only one.
-   */
-  void startKeys(AnalysisRound round) {
-    if (startsEarly(round)) {
-      earlyKeys =
-          flow.submitFiller(
-              round.name("tables"),
-              SaveTablesWork.Summary.class,
-              keyTasks(round, Math.min(shards, resources.threads()), null));
-    }
+    List<Task<SaveTablesWork.Summary>> tasks =
+        keyTasks(round, Math.min(shards, resources.threads()), null);
+    earlyKeys = flow.submitFiller(round.name("tables"), SaveTablesWork.Summary.class, tasks);
   }
 
   /** Small tables wait to share a file, and those of large records for the disk. */

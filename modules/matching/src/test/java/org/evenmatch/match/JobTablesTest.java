@@ -134,7 +134,7 @@ class JobTablesTest {
 
     assertThat(nights.stages)
         .containsSubsequence(
-            "gather", "rows", "count", "tables", "tiles", "keys-2", "tables-2", "tiles-2")
+            "gather", "count", "rows", "tables", "tiles", "keys-2", "tables-2", "tiles-2")
         .doesNotContain("rows-2");
     nights.checkTables();
   }
