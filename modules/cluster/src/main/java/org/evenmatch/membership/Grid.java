@@ -92,7 +92,7 @@ public final class Grid {
 
   /** Where there are gateways, they and the voters keep their cores for the leader's traffic. */
   private boolean canRelay(Peer peer) {
-    return peer.up() && !spared.contains(peer.member().id());
+    return peer.up() && !peer.avoided() && !spared.contains(peer.member().id());
   }
 
   private int corner(int inRow, int inColumn) {

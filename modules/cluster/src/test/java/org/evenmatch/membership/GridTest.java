@@ -88,6 +88,25 @@ class GridTest {
     assertThat(new Grid("n0005", peers(100)).distantVoters()).isEmpty();
   }
 
+  @Test
+  void aSlowMemberRelaysNothing() {
+    List<Peer> peers = new ArrayList<>(peers(16));
+    peers.set(
+        2,
+        new Peer(
+            peers.get(2).member(),
+            "boot",
+            true,
+            false,
+            false,
+            0,
+            null,
+            Slowness.ANSWERS,
+            peers.get(2).departure()));
+
+    assertThat(new Grid("n0001", peers, 0).relaysTo("n0006")).containsExactly("n0005");
+  }
+
   static List<Peer> peers(int count) {
     return IntStream.range(0, count)
         .mapToObj(
