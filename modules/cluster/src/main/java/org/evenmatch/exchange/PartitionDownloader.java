@@ -25,6 +25,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.partition.PartitionSet;
 import org.evenmatch.partition.PartitionTransfer;
+import org.evenmatch.partition.PartitionsLost;
 import org.evenmatch.rpc.RelayedAnswers;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -64,6 +65,16 @@ final class PartitionDownloader {
 
   /** A relay is late when it takes so many times as long as the others did. */
   private static final int LAG_FACTOR = 3;
+
+  private static final int MANY_SOURCES = 32;
+  private static final int FEW_SOURCES = 3;
+
+  /**
+   * A source is late this long after all others, or after a third of their time if that is more.
+   */
+  private static final long LATE_SOURCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int LATE_SOURCE_SHARE = 3;
 
   /** A call to a node for its own answer, or to a relay for some others'. */
   private final class Download {
@@ -135,6 +146,8 @@ final class PartitionDownloader {
 
   private final AtomicLong answered = new AtomicLong();
   private final AtomicLong answeredBytes = new AtomicLong();
+  private final long begunAt = System.nanoTime();
+  private volatile long answeredAt = begunAt;
   private volatile boolean heard;
   private long heardAt = System.nanoTime();
   private long relayedNanos;
@@ -159,6 +172,7 @@ final class PartitionDownloader {
             end(Waits.result(done));
           }
           review();
+          reportLateSource(requests);
         }
       } catch (InterruptedException e) {
         throw Failure.interrupted(e);
@@ -280,6 +294,21 @@ final class PartitionDownloader {
     }
   }
 
+  /**
+   * Ends the fetch if only a few of many sources are missing, and have been for long, so that the
+   * scheduler hears of it. The next fetch asks only those few, and so waits.
+   */
+  private void reportLateSource(List<FetchRequest> requests) {
+    long last = answeredAt;
+    long patience = Math.max(LATE_SOURCE_NANOS, (last - begunAt) / LATE_SOURCE_SHARE);
+    if (requests.size() >= MANY_SOURCES && System.nanoTime() - last > patience) {
+      List<FetchRequest> missing = requests.stream().filter(each -> !each.isAnswered()).toList();
+      if (!missing.isEmpty() && missing.size() <= FEW_SOURCES) {
+        throw new PartitionsLost(missing.getFirst().node);
+      }
+    }
+  }
+
   private boolean lags(Download download, long now) {
     return relayedDownloads > 0
         && now - download.madeAt > LAG_FACTOR * relayedNanos / relayedDownloads;
@@ -312,5 +341,6 @@ final class PartitionDownloader {
     request.answered(request.transfer.read(watched, into));
     answeredBytes.addAndGet(bytes[0]);
     answered.incrementAndGet();
+    answeredAt = System.nanoTime();
   }
 }

@@ -23,6 +23,14 @@ public sealed interface AttemptResult {
     }
   }
 
-  /** The partitions on {@code node} could not be read. */
-  record InputLost(String node, String message) implements AttemptResult {}
+  /**
+   * The partitions on {@code node} could not be read.
+   *
+   * @param late whether they were only far later than all others, and a next attempt will wait
+   */
+  record InputLost(String node, String message, boolean late) implements AttemptResult {
+    public InputLost(String node, String message) {
+      this(node, message, false);
+    }
+  }
 }

@@ -36,6 +36,7 @@ public final class RunSchedule {
   private final RunKey key;
   private final Lineage lineage;
   private final DiskStall stall;
+  private final LateSenders lateSenders = new LateSenders();
   private final Map<String, StageState> stages = new LinkedHashMap<>();
   private final List<AcceptedAttempt> unlogged = new ArrayList<>();
   private final List<String> retries = new ArrayList<>();
@@ -448,6 +449,15 @@ public final class RunSchedule {
       TaskState task, WorkerState reader, AttemptResult.InputLost lost, long now) {
     WorkerState source = scheduler.workers.find(lost.node());
     if (source == null || !source.up) {
+      return;
+    }
+    if (lost.late()) {
+      List<TaskState> scans = lateSenders.late(source, task, reader);
+      if (!scans.isEmpty()) {
+        retries.add(source.name + " is far later with its partitions than the others");
+        queues.restLong(queues.of(source), now);
+        scans.forEach(this::forgetOutput);
+      }
       return;
     }
     String why = "%s could not read from %s: %s".formatted(task, source.name, lost.message());

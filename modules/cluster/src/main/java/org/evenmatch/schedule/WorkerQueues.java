@@ -176,6 +176,12 @@ final class WorkerQueues {
     }
   }
 
+  /** The same for the longest time at once. */
+  void restLong(WorkerQueue queue, long now) {
+    rest(queue, now);
+    queue.restUntil = now + LONGEST_REST_NANOS;
+  }
+
   Map<String, Double> speeds() {
     return queues.values().stream()
         .filter(queue -> queue.doneNanos > 0)

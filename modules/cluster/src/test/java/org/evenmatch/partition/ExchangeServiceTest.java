@@ -147,6 +147,34 @@ class ExchangeServiceTest {
   }
 
   @Test
+  void oneStalledSourceAmongManyIsReportedAndTheRestIsKept() {
+    ExchangeService reader = node("a", 1 << 30);
+    ByteArrayOutputStream[] expected = sinks();
+    List<String> sources = new ArrayList<>(List.of("a"));
+    produce(reader, 0, 1 << 20, expected);
+    for (int task = 1; task < 34; task++) {
+      sources.add("n" + task);
+      produce(node(sources.getLast(), 1 << 30), task, 1 << 20, expected);
+    }
+    network
+        .node("stalled")
+        .serveDownload(ExchangeService.FETCH, (_, _) -> Threads.sleep(Duration.ofSeconds(50)));
+    Input all = new Input("s", 0, sources.size(), 0, PARTITIONS);
+    sources.set(1, "stalled");
+
+    assertThatThrownBy(() -> reader.fetch("run", all, PartitionLocations.of(sources)))
+        .isInstanceOfSatisfying(
+            PartitionsLost.class,
+            lost -> assertThat(lost.late() ? lost.node() : "").isEqualTo("stalled"));
+
+    sources.set(1, "n1");
+    network.cutOff("n2");
+    try (PartitionSet input = reader.fetch("run", all, PartitionLocations.of(sources))) {
+      assertHolds(input, expected);
+    }
+  }
+
+  @Test
   void aSilentLinkIsBypassedThroughAnotherNode() {
     network.silence("a", "b");
     ExchangeService reader = node("a", 1 << 30);

@@ -34,6 +34,9 @@ final class UniformStage implements Scheduler.Listener {
     /** The node from which it cannot fetch partitions, if any. */
     String cutOffFrom = "";
 
+    /** The node that it finds late once, in a task of the stage "stage". */
+    String lateSource = "";
+
     /** The pairs that a task turns out to have. */
     ToLongFunction<TaskKey> pairsOf = _ -> PAIRS;
 
@@ -58,6 +61,9 @@ final class UniformStage implements Scheduler.Listener {
             attempts.finish(
                 ended.attempt(),
                 new AttemptResult.Failed(Failure.Kind.BAD_INPUT, "too little memory", null, true));
+          } else if (!lateSource.isEmpty() && ended.task().stage().equals("stage")) {
+            attempts.finish(ended.attempt(), new AttemptResult.InputLost(lateSource, "", true));
+            lateSource = "";
           } else if (!cutOffFrom.isEmpty() && !ended.inputs().isEmpty()) {
             attempts.finish(ended.attempt(), new AttemptResult.InputLost(cutOffFrom, "no route"));
           } else {

@@ -136,7 +136,7 @@ final class RunningTask extends AbstractTaskContext {
       byte[] summary = Wire.encode(work.run(this));
       return new AttemptResult.Done(summary, publish(), List.copyOf(saved), compared);
     } catch (PartitionsLost e) {
-      return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()));
+      return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()), e.late());
     } catch (ScratchDiskFull e) {
       return failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()));
     } catch (Failure e) {
