@@ -39,7 +39,7 @@ On 270 real machines, 0.7.0's warm jobs took 23.0 and 19.9 s with 351 MB a worke
 
 | change | gain by itself |
 | --- | --- |
-| `rows` starts beside the gathering and `keys` beside the exchange, as fillers before the tiles. | No bytes. The job now ends on tiles, which are small and can move. |
+| Both tables start beside the exchange, as fillers before the tiles. | No bytes. The job now ends on tiles, which are small and can move. |
 | Rows of under 200 bytes are written one by one in a trained [prefix code](fewer-bytes-a-record.md), in place of Zstandard's pages. | 28 bytes in each copy, and a third of the task's time. A look-up decodes one row instead of a page. |
 | A posting leaves out what its shard tells of its key, and has a step in place of its version. | From 9 to 11 bytes to under 7 |
 | A thread has one task for `keys`, and the shards divide evenly among the threads. | 378 answers became 90. On 494 workers, each had run two or three such tasks. |
@@ -47,6 +47,23 @@ On 270 real machines, 0.7.0's warm jobs took 23.0 and 19.9 s with 351 MB a worke
 
 The first and the last need many machines to show, and were not timed here.
 Records whose keys go first keep their tables for the end, which [saves disk](scratch-of-a-marc-job.md). If the sample misses a big block, the first round's `keys` is now written in vain.
+
+## On real machines
+
+With these changes and others, three jobs on 270 other machines took 38.6, 38.3 and 26.5 s, and a worker sent 580 to 684 MB. In the third, the cores were 85% busy from second 6 on, so only fewer bytes can gain more.
+The logs led to two more changes, which have not been timed.
+
+**`rows` had started beside the gathering,** to use its idle cores. The copies stretched that barrier from 1.5 s to between 3.6 and 5.8, so `rows` now waits for it.
+
+**One starved sender cost 12 s** in the first two jobs, and in two of the six before. Nearly all counts waited for its partitions, and it never counted as down for long. Its scans took 0.4 s each, once they ran again.
+
+| option | verdict |
+| --- | --- |
+| Make the partitions of every avoided node again | The verdict came at second 22 in one job, and four sound nodes got it for their syncs in another. |
+| The same for every straggler | There are many, and each remake interrupts all readers. |
+| Ask the readers | Chosen. One that has waited 2 s for at most three of 32 or more sources ends its attempt, keeps what it has, and names a source. After four such readers, `LateSenders` has that node's scans run elsewhere. |
+
+An avoided node also relays nothing now.
 
 ## What was not built
 
