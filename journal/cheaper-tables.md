@@ -63,7 +63,7 @@ The logs led to two more changes, which have not been timed.
 | The same for every straggler | There are many, and each remake interrupts all readers. |
 | Ask the readers | Chosen. One that has waited 2 s for at most three of 32 or more sources ends its attempt, keeps what it has, and names a source. After four such readers, `LateSenders` has that node's scans run elsewhere. |
 
-An avoided node also relays nothing now.
+On 36 local nodes we dropped one node's large answers after the gathering. Its scans were sent elsewhere 2.8 s later, and the result was exact. An avoided node also relays nothing now.
 
 ## What was not built
 
