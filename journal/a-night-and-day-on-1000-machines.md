@@ -66,7 +66,7 @@ We had not met that stage in the days on MARC records. Any large catalogue with 
 | option | verdict |
 | --- | --- |
 | Leave the warning out of rounds. | A later job's report would differ from a full job's. |
-| Store each source's count of keyed records. | It needs no read at all, but changes the stored analysis, and a round would have to count by source. Not built. |
+| Store each source's count of keyed records. | It needs no read at all, but changes the stored analysis, and a round would have to count by source. [Built later](the-waits-of-a-rounds-job.md), for the keyless ones. |
 | Read one *witness*: a segment with more keyed rows than later entries can have ended. | Chosen (`KeyWitnesses`). The old path remains for a source that has no such segment. |
 
 We restarted all nodes with that change, at 1a40a2878. The new stage took 0.15 s, no round ran the old one, and the calm median fell from 49 s to 11.
