@@ -26,10 +26,12 @@ It takes only the run's own files as local. A real leader also holds what its ea
 | Keyless records are counted by source (`KeylessCounts`). | 8; 9 | 11; 14 |
 | Stored blocks go first (`StoredTiles`), which saves at most one. The new batches and the layers of a merge come in one wait (`FetchedRanges`). | 9; 10 | not counted apart |
 | Sub-blocks are joined beside the look-ups. | 9; 9 | 8; 9 |
+| The main pass starts before that of the stored blocks, and not after its tiles. | 8; 8 | 7; 8 |
 
 The test's giant has 3,000 members. One of 200,000 has some 50 sub-blocks, so its chain was far longer, and is now the same.
 Only the stages that score pairs leave the leader's process, so the number of stages matters little.
 
+On 270 machines, the median job then took 108 ms, and a tenth over 278. That build lacked the last row, and had many other changes. Its rounds were also smaller, as they came several times as often.
 On five local nodes with 1.8 million records and 50 changes a second, the median job took 244 ms before and 208 after. Those are single runs on a shared machine, and the second has other changes too.
 
 ## The warning of sources without a key
@@ -47,8 +49,10 @@ The stored analysis and each head have the counts, a few bytes for each source w
 
 ## Stored blocks go first
 
-The tiles of a stored block need the changed records and the stored sub-blocks, but no partner. A round of up to 2,048 versions now makes a pass over only the changed records, with the usual stages and checks, and submits those tiles. The main pass then leaves the stored blocks out.
+The tiles of a stored block need the changed records and the stored sub-blocks, but no partner. A round of up to 2,048 versions, or 512 for each worker, now makes a pass over only the changed records, with the usual stages and checks, and submits those tiles. The main pass runs beside it, and leaves the stored blocks out.
 That costs one more light stage, of 6 ms on local nodes, and prepares the changed records once more. Larger rounds keep one pass. We did not measure where the two break even.
+
+The limit was 2,048 at first. On 270 machines, a dump's round of 6,176 changes then took 1.1 s for its partners, 0.7 s to find the members that went, and 1.0 s for its tiles, one after another, on workers that mostly waited. We have not timed the higher limit there.
 
 ## Wrong guesses
 

@@ -68,8 +68,8 @@ class RoundWaitsTest {
   @Test
   void theJob() {
     List<Counted> runs = rounds.stream().map(Round::job).toList();
-    assertAtMost(runs, Counted::stages, 9, 9);
-    assertAtMost(runs, Counted::reads, 8, 9);
+    assertAtMost(runs, Counted::stages, 8, 8);
+    assertAtMost(runs, Counted::reads, 7, 8);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.KeyLayout;
@@ -28,7 +29,8 @@ record AnalysisRound(
   /** The number of a change round's first pass, if that has only its stored blocks. */
   static final int OF_STORED = 0;
 
-  static AnalysisRound run(
+  /** Submits the keys stage. The supplier waits for it. */
+  static Supplier<AnalysisRound> start(
       FlowContext flow, int number, List<PassInput.Source> parts, KeyLayout proposed) {
     String decision = name(proposed, "layout", number);
     KeyLayout layout = flow.decide(decision, KeyLayout.class, () -> proposed);
@@ -36,10 +38,12 @@ record AnalysisRound(
     parts.forEach(part -> tasks.add(part.task(tasks.size(), decision)));
     Stage<KeyWork.Summary> stage =
         flow.submit(name(layout, "keys", number), KeyWork.Summary.class, tasks);
-    List<Stage.Accepted<KeyWork.Summary>> sent = stage.await();
-    List<MatrixColumn> columns = sent.stream().map(part -> part.summary().column()).toList();
-    return new AnalysisRound(
-        number, layout, stage, sent, BlockDistributionMatrix.of(layout, columns));
+    return () -> {
+      List<Stage.Accepted<KeyWork.Summary>> sent = stage.await();
+      List<MatrixColumn> columns = sent.stream().map(part -> part.summary().column()).toList();
+      return new AnalysisRound(
+          number, layout, stage, sent, BlockDistributionMatrix.of(layout, columns));
+    };
   }
 
   /** The name of one of this round's stages or decisions. */

@@ -41,8 +41,8 @@ record ChangeRound(
   /** See {@link ChangeScope#ofFew}. */
   private static final int FEW_IN = 200;
 
-  /** More versions take longer to prepare for a pass of the stored blocks than that pass saves. */
-  private static final int MOST_READ_TWICE = 2048;
+  /** Workers with more versions each are too busy to prepare them twice for {@link StoredTiles}. */
+  private static final int MOST_READ_TWICE = 512;
 
   /**
    * The manifest is that of the new layer, and the findings count the whole snapshot.
@@ -81,7 +81,9 @@ record ChangeRound(
                 + costs.nanos(partners.hits(), 0, partners.pairsAtMost()));
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
-    boolean storedFirst = versions <= MOST_READ_TWICE && partners.storedMembers() > 0;
+    boolean storedFirst =
+        versions <= MOST_READ_TWICE * Math.max(4L, fetching.workers().size())
+            && partners.storedMembers() > 0;
     double rows = Math.max(1, snapshot.rows());
     RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;

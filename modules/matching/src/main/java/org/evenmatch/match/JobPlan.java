@@ -74,9 +74,7 @@ record JobPlan(
     List<TilePlan> tiles = new ArrayList<>();
     List<BlockSplitter> bigs = new ArrayList<>();
     ChangeScope changes = input.changes();
-    if (changes != null && changes.blocks() == ChangeScope.Blocks.OTHERS) {
-      tiles.add(StoredTiles.start(flow, job, input, planner, workers, listener));
-    }
+    boolean storedFirst = changes != null && changes.blocks() == ChangeScope.Blocks.OTHERS;
     for (BigKeys big = BigKeys.NONE; ; ) {
       KeyLayout layout =
           new KeyLayout(
@@ -88,7 +86,11 @@ record JobPlan(
               input.code(),
               input.tables() == null ? 0 : input.tables().shards(),
               input.changes());
-      AnalysisRound round = AnalysisRound.run(flow, bigs.size() + 1, parts, layout);
+      Supplier<AnalysisRound> keys = AnalysisRound.start(flow, bigs.size() + 1, parts, layout);
+      if (storedFirst && tiles.isEmpty()) {
+        tiles.add(StoredTiles.start(flow, job, input, planner, workers, listener, keys));
+      }
+      AnalysisRound round = keys.get();
       big = round.layout().big();
       if (tiles.isEmpty()) {
         flow.phase("plan");

@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.evenmatch.analysis.BigKeys;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.change.ChangeKind;
@@ -18,26 +19,36 @@ import org.evenmatch.task.FlowContext;
 final class StoredTiles {
   private StoredTiles() {}
 
-  /** Gives the tiles to the listener. */
+  /**
+   * Gives the tiles to the listener.
+   *
+   * @param main the pass that is under way beside this one
+   */
   static TilePlan start(
       FlowContext flow,
       JobSpec job,
       PassInput input,
       Planner planner,
       WorkerNumbers workers,
-      JobPlan.Listener listener) {
+      JobPlan.Listener listener,
+      Supplier<AnalysisRound> main) {
     List<PassInput.Source> changed =
         input.parts().stream().filter(part -> part.kind() != ChangeKind.UNCHANGED).toList();
     ChangeScope scope = Objects.requireNonNull(input.changes()).of(ChangeScope.Blocks.STORED);
     KeyLayout layout =
         new KeyLayout(
             changed.size(), 1, BigKeys.NONE.plus(input.bigKeys()), 0, 0, input.code(), 0, scope);
-    AnalysisRound round = AnalysisRound.run(flow, AnalysisRound.OF_STORED, changed, layout);
+    AnalysisRound round = AnalysisRound.start(flow, AnalysisRound.OF_STORED, changed, layout).get();
     flow.phase("plan");
     PlanResources resources = input.resources();
     ChangedBlocks splitter = new ChangedBlocks(flow, round, resources, job, input);
     List<SplitBlock> blocks = splitter.await();
-    Objects.requireNonNull(input.breakEven()).check(flow, round, blocks);
+    try {
+      Objects.requireNonNull(input.breakEven()).check(flow, round, blocks);
+    } catch (FullJobNeeded needed) {
+      flow.release(main.get().stage());
+      throw needed;
+    }
     flow.release(round.stage());
     double[] speeds = resources.speeds(flow, round.name("speeds"), input.holders());
     TilePlan tiles =

@@ -120,7 +120,7 @@ class ChangeRoundTest {
 
   @ParameterizedTest
   @CsvSource({"40, true", "1500, false"})
-  void theTilesOfStoredBlocksBeginBeforeFewRecordsPartnersAreFetched(int changes, boolean first) {
+  void onlyFewChangesGiveStoredBlocksAPassOfTheirOwn(int changes, boolean ownPass) {
     RoundNights nights = nights(Shape.PLAIN, new Random(changes), 6000);
     LocalFlows flows = new LocalFlows(3, files);
     nights.first(flows, keys -> keys);
@@ -128,9 +128,7 @@ class ChangeRoundTest {
     nights.change(changes);
     MatchPass pass = nights.next(flows);
 
-    assertThat(nights.stages.stream().filter(it -> it.matches("change-(stored-tiles|keys)")))
-        .containsExactlyElementsOf(
-            first ? List.of("change-stored-tiles", "change-keys") : List.of("change-keys"));
+    assertThat(nights.stages.contains("change-stored-tiles")).isEqualTo(ownPass);
     assertThat(nights.read(pass.manifest().sources()))
         .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs());
     assertThat(pass.gone().byScore())
