@@ -100,9 +100,6 @@ record JobPlan(
               ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"), input.holders());
-      if (input.tables() != null) {
-        input.tables().startRows(round);
-      }
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
       if (tiles.isEmpty() && input.breakEven() != null) {
@@ -111,7 +108,7 @@ record JobPlan(
       long tilePairs = planner.pairs() + blocks.stream().mapToLong(it -> it.block().owned()).sum();
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, tilePairs);
       if (input.tables() != null) {
-        input.tables().startKeys(round);
+        input.tables().start(round);
       }
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(
