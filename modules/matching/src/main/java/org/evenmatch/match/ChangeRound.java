@@ -1,9 +1,9 @@
 package org.evenmatch.match;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.JobTables;
@@ -41,8 +41,8 @@ record ChangeRound(
   /** See {@link ChangeScope#ofFew}. */
   private static final int FEW_IN = 200;
 
-  /** More versions take longer to prepare for a pass of the stored blocks than that pass saves. */
-  private static final int MOST_READ_TWICE = 2048;
+  /** Workers with more versions each are too busy to prepare them twice for {@link StoredTiles}. */
+  private static final int MOST_READ_TWICE = 512;
 
   /**
    * The manifest is that of the new layer, and the findings count the whole snapshot.
@@ -63,11 +63,12 @@ record ChangeRound(
     int[] sizes = parent.storedSizes();
     boolean[] stored = new boolean[sizes.length];
     IntStream.range(0, sizes.length).forEach(number -> stored[number] = sizes[number] >= 0);
-    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
+    ChangeScope scope =
+        new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
     PlanResources asking = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "askers");
     Partners partners = new Partners(flow, asking, tables, live, changed, scope, sizes);
     StoredAnalysis joined = parent.withBlocks(joining.get());
-LightCosts costs = LightCosts.of(job.model());
+    LightCosts costs = LightCosts.of(job.model());
     BreakEven breakEven = new BreakEven(found, costs);
     PlanResources resources =
         PlanResources.forChanges(
@@ -80,8 +81,10 @@ LightCosts costs = LightCosts.of(job.model());
                 + costs.nanos(partners.hits(), 0, partners.pairsAtMost()));
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
-    boolean storedFirst = versions <= MOST_READ_TWICE && partners.storedMembers() > 0;
- double rows = Math.max(1, snapshot.rows());
+    boolean storedFirst =
+        versions <= MOST_READ_TWICE * Math.max(4L, fetching.workers().size())
+            && partners.storedMembers() > 0;
+    double rows = Math.max(1, snapshot.rows());
     RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;
     try {
@@ -103,7 +106,8 @@ LightCosts costs = LightCosts.of(job.model());
                   diff.wentRecords(),
                   partners.postings(),
                   largeRows,
-                  resources), storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
+                  resources),
+              storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
               joined.blocksByKey(),
               breakEven);
       pass =
