@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.override.RenamedDecisions;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
@@ -129,9 +129,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * Renames them as part of the latest change, which overtakes any that a node has checked by the
    * old ids.
    */
-  void renameOverrides(String dataset, RenamedDecisions decisions) {
+  void renameOverrides(String dataset, LongConsumer renaming) {
     order.note(overridesOf(dataset), null, new Mark(sequence - 1, sequence));
-    overrides.rename(dataset, decisions, sequence);
+    renaming.accept(sequence);
     releaseOverrides();
   }
 

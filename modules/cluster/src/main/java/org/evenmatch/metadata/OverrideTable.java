@@ -3,7 +3,6 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -13,8 +12,12 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.DecisionGraph;
@@ -32,23 +35,70 @@ public final class OverrideTable {
    * A decision, whose place in the order is {@code added}, and then its {@code row} in a table.
    *
    * @param renamed the position from which on it has these ids, if it was made with others
-   * @param rested its ids, in order, that records took at that position; an undo leaves them as
-   *     they are
+   * @param origins for each of its ids that it had before a renaming gave that id to a record, the
+   *     ids that the undo gives it back. A note lasts until its own id is renamed again.
+   * @param repeats the decisions that say the same only since a renaming, and so may part from it
+   *     in an undo. They end with it.
    */
   record Made(
       long added,
       Decision decision,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long renamed,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> rested,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer row) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, List<String>> origins,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer row,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Made> repeats) {
     static final Comparator<Made> ORDER =
         Comparator.comparingLong(Made::added)
             .thenComparingInt(made -> made.row == null ? 0 : made.row);
 
-    /** Whether an id follows a renaming, or for a position above zero the undo of that one's. */
-    boolean follows(String id, long from) {
-      return from == 0
-          || (since() >= from && (rested == null || Collections.binarySearch(rested, id) < 0));
+    /** What takes the place of those of its ids that a renaming, or an undo, concerns. */
+    Map<String, List<String>> newIds(Map<String, String> ids, boolean undoes) {
+      Map<String, List<String>> own = new HashMap<>();
+      decision
+          .ids()
+          .forEach(
+              id -> {
+                String next = ids.get(id);
+                if (next != null) {
+                  own.put(
+                      id,
+                      undoes && origins != null
+                          ? origins.getOrDefault(id, List.of(next))
+                          : List.of(next));
+                }
+              });
+      return own;
+    }
+
+    /** The same as this copy, which takes its place in the order. */
+    Made as(Decision copy, Map<String, String> ids, boolean undoes) {
+      Map<String, List<String>> notes = new TreeMap<>(origins == null ? Map.of() : origins);
+      notes.keySet().removeIf(ids::containsKey);
+      if (!undoes) {
+        decision
+            .ids()
+            .filter(ids::containsKey)
+            .collect(Collectors.groupingBy(ids::get))
+            .forEach(
+                (next, former) -> {
+                  if (former.contains(next)) {
+                    notes.put(next, former);
+                  }
+                });
+      }
+      return new Made(added, copy, null, notes.isEmpty() ? null : notes, row, null);
+    }
+
+    Made from(long position, List<Made> hidden) {
+      return new Made(added, decision, position, origins, row, hidden.isEmpty() ? null : hidden);
+    }
+
+    Stream<Made> withRepeats() {
+      return repeats == null ? Stream.of(this) : Stream.concat(Stream.of(this), repeats.stream());
+    }
+
+    long bytes() {
+      return withRepeats().mapToLong(each -> OverrideRoom.bytes(each.decision)).sum();
     }
 
     long since() {
@@ -95,7 +145,7 @@ public final class OverrideTable {
     List<Decision> replaced = of(dataset).graph.replacedBy(decision);
     replaced.forEach(check);
     end(dataset, replaced, position);
-    add(dataset, new Made(position, decision, null, null, null));
+    add(dataset, new Made(position, decision, null, null, null, null));
     return replaced.size();
   }
 
@@ -110,7 +160,7 @@ public final class OverrideTable {
     }
     end(dataset, change.replaced(), position);
     for (int row = 0; row < added.size(); row++) {
-      add(dataset, new Made(position, added.get(row), null, null, row));
+      add(dataset, new Made(position, added.get(row), null, null, row, null));
     }
     return change;
   }
@@ -137,36 +187,46 @@ public final class OverrideTable {
   }
 
   /**
-   * What new ids make of the decisions that hold from a position or a later one. It changes
-   * nothing.
+   * Throws if the decisions cannot take new ids, and changes nothing. The result renames them as of
+   * a position.
+   *
+   * @param ids has a resting id that a record takes under itself
+   * @param undoes whether this takes back the latest renaming of these ids
    */
-  RenamedDecisions renamed(String dataset, Map<String, String> ids, long from) {
-    Standing own = of(dataset);
-    return RenamedDecisions.of(
-        own.byPosition.values(), ids, (decision, id) -> own.made(decision).follows(id, from));
-  }
+  LongConsumer prepareRenaming(String dataset, Map<String, String> ids, boolean undoes) {
+    List<Made> all = of(dataset).all().flatMap(Made::withRepeats).sorted(Made.ORDER).toList();
+    RenamedDecisions renamed =
+        RenamedDecisions.of(
+            all.stream().map(Made::decision).toList(), index -> all.get(index).newIds(ids, undoes));
+    return position -> {
+      Set<Integer> changed = new TreeSet<>(renamed.copies().keySet());
+      changed.addAll(renamed.repeated().keySet());
+      end(
+          dataset,
+          changed.stream()
+              .map(index -> all.get(index).decision())
+              .filter(of(dataset).positions::containsKey)
+              .toList(),
+          position);
 
-  /** Each copy takes its decision's place in the order. */
-  void rename(String dataset, RenamedDecisions renamed, long position) {
-    List<Made> changed =
-        of(dataset)
-            .all()
-            .filter(
-                made ->
-                    renamed.copies().containsKey(made.decision())
-                        || renamed.repeated().contains(made.decision()))
-            .toList();
-    end(dataset, changed.stream().map(Made::decision).toList(), position);
-    for (Made made : changed) {
-      Decision copy = renamed.copies().get(made.decision());
-      if (copy != null) {
-        List<String> rested =
-            made.decision().ids().filter(renamed.resting()::contains).sorted().toList();
-        add(
-            dataset,
-            new Made(made.added(), copy, position, rested.isEmpty() ? null : rested, made.row()));
-      }
-    }
+      IntFunction<Made> copy =
+          index ->
+              all.get(index)
+                  .as(renamed.copies().getOrDefault(index, all.get(index).decision()), ids, undoes);
+      changed.stream()
+          .collect(Collectors.groupingBy(renamed::standingFor, TreeMap::new, Collectors.toList()))
+          .forEach(
+              (stands, alike) ->
+                  add(
+                      dataset,
+                      copy.apply(stands)
+                          .from(
+                              position,
+                              alike.stream()
+                                  .filter(index -> !index.equals(stands))
+                                  .map(copy::apply)
+                                  .toList())));
+    };
   }
 
   void drop(String dataset, long position) {
@@ -181,7 +241,7 @@ public final class OverrideTable {
         old -> {
           Long pin = pins.computeIfAbsent(old.dataset(), pinned).ceiling(old.made().since());
           boolean unneeded = pin == null || pin >= old.removed();
-          bytes -= unneeded ? OverrideRoom.bytes(old.made().decision()) : 0;
+          bytes -= unneeded ? old.made().bytes() : 0;
           return unneeded;
         });
   }
@@ -221,7 +281,7 @@ public final class OverrideTable {
     own.byPosition.put(made, made.decision());
     own.positions.put(made.decision(), made);
     own.graph.add(made.decision());
-    bytes += OverrideRoom.bytes(made.decision());
+    bytes += made.bytes();
   }
 
   private void end(String dataset, List<Decision> decisions, long position) {
@@ -255,6 +315,6 @@ public final class OverrideTable {
   @JsonProperty("ended")
   void restoreEnded(List<Ended> all) {
     ended.addAll(all);
-    bytes += all.stream().mapToLong(old -> OverrideRoom.bytes(old.made().decision())).sum();
+    bytes += all.stream().mapToLong(old -> old.made().bytes()).sum();
   }
 }

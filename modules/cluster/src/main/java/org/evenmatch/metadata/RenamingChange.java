@@ -2,8 +2,8 @@ package org.evenmatch.metadata;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.evenmatch.dataset.override.RenamedDecisions;
 import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +39,9 @@ public record RenamingChange(
   /**
    * Throws if the decisions cannot follow, and changes nothing. The result applies it all, once the
    * batch or the undo has taken its position.
-   *
-   * @param from only the decisions that hold from this position or a later one follow
    */
-  public Runnable prepare(DatasetTable table, String dataset, long from) {
-    RenamedDecisions decisions = table.overrides().renamed(dataset, overridden, from);
+  public Runnable prepare(DatasetTable table, String dataset, boolean undoes) {
+    LongConsumer decisions = table.overrides().prepareRenaming(dataset, overridden, undoes);
     return () -> {
       for (Renaming step : steps) {
         table.renamings().add(dataset, new RenamingLog.Step(table.sequence(), bare(step)));

@@ -9,11 +9,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
@@ -390,12 +393,22 @@ public final class Engine implements AutoCloseable {
     Map<String, String> ids =
         Renaming.follow(
             steps, standing.stream().flatMap(Decision::ids).toList(), workspace.files());
-    RenamedDecisions renamed = RenamedDecisions.of(standing, ids, (_, _) -> true);
+    RenamedDecisions renamed =
+        RenamedDecisions.of(
+            standing,
+            index ->
+                standing
+                    .get(index)
+                    .ids()
+                    .filter(ids::containsKey)
+                    .collect(
+                        Collectors.toMap(
+                            id -> id, id -> List.of(Objects.requireNonNull(ids.get(id))))));
     return () -> {
       standing.forEach(this::remove);
-      standing.stream()
-          .filter(decision -> !renamed.repeated().contains(decision))
-          .map(decision -> renamed.copies().getOrDefault(decision, decision))
+      IntStream.range(0, standing.size())
+          .filter(index -> !renamed.repeated().containsKey(index))
+          .mapToObj(index -> renamed.copies().getOrDefault(index, standing.get(index)))
           .forEach(
               decision -> {
                 decided.add(decision);

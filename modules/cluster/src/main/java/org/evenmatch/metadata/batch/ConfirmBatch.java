@@ -82,7 +82,7 @@ public record ConfirmBatch(
         table.requireKnown(upload.dataset());
       }
       LibraryShare.check(state, staged, false);
-      rename = renaming == null ? rename : renaming.prepare(table, upload.dataset(), 0);
+      rename = renaming == null ? rename : renaming.prepare(table, upload.dataset(), false);
     }
     BatchInfo kept =
         counts == null

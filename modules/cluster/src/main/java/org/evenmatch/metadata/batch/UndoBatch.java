@@ -71,10 +71,7 @@ public record UndoBatch(
       throw Failure.notNow(source + " or its overrides changed while the undo was prepared");
     }
     try {
-      Runnable rename =
-          renaming == null
-              ? () -> {}
-              : renaming.prepare(table, dataset, steps.getFirst().position());
+      Runnable rename = renaming == null ? () -> {} : renaming.prepare(table, dataset, true);
       BatchSummary undone = BatchSummary.of(table.undo(dataset, source, keepsFields != null));
       rename.run();
       state.keepRecovery();

@@ -104,9 +104,14 @@ public record Decision(List<String> left, List<String> right, Note note) {
   }
 
   /** The same decision on the same records, some of which have new ids. */
-  Decision renamed(Map<String, String> ids) {
+  Decision renamed(Map<String, List<String>> ids) {
     UnaryOperator<List<String>> side =
-        old -> old.stream().map(id -> ids.getOrDefault(id, id)).sorted().distinct().toList();
+        old ->
+            old.stream()
+                .flatMap(id -> ids.getOrDefault(id, List.of(id)).stream())
+                .sorted()
+                .distinct()
+                .toList();
     Decision copy = new Decision(side.apply(left), side.apply(right), note);
     if (copy.left.stream().anyMatch(id -> has(copy.right, id))) {
       throw Failure.badInput(

@@ -1,49 +1,40 @@
 package org.evenmatch.dataset.override;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.evenmatch.base.Failure;
 
 /**
- * What becomes of the standing decisions when records get new ids.
+ * What becomes of a list of decisions when records get new ids. Each is known by its index.
  *
- * @param copies each decision that names such a record, and its copy under the new ids
- * @param resting the ids that no record had, and that one has now taken
- * @param repeated the other decisions that say the same as a copy, and so end
+ * @param copies each decision that names such a record, under the new ids
+ * @param repeated the decisions that say the same as a copy, each with that copy
  */
-public record RenamedDecisions(
-    Map<Decision, Decision> copies, Set<String> resting, Set<Decision> repeated) {
+public record RenamedDecisions(Map<Integer, Decision> copies, Map<Integer, Integer> repeated) {
+
   /**
    * Refuses a renaming that would make decisions contradict each other. That takes a resting
    * decision that names a new id.
    *
-   * @param standing all of them, oldest first
-   * @param ids has a resting id that a record takes under itself
-   * @param moves whether one of a decision's ids follows the renaming
+   * @param all oldest first
+   * @param newIds what takes the place of some of a decision's ids
    */
   public static RenamedDecisions of(
-      Collection<Decision> standing, Map<String, String> ids, BiPredicate<Decision, String> moves) {
-    Set<String> resting =
-        ids.keySet().stream().filter(id -> id.equals(ids.get(id))).collect(Collectors.toSet());
-    RenamedDecisions renamed = new RenamedDecisions(new HashMap<>(), resting, new HashSet<>());
+      List<Decision> all, IntFunction<Map<String, List<String>>> newIds) {
+    RenamedDecisions renamed = new RenamedDecisions(new TreeMap<>(), new TreeMap<>());
     try {
-      for (Decision decision : standing) {
-        Map<String, String> own =
-            decision
-                .ids()
-                .filter(id -> ids.containsKey(id) && moves.test(decision, id))
-                .collect(Collectors.toMap(id -> id, ids::get));
+      for (int i = 0; i < all.size(); i++) {
+        Map<String, List<String>> own = newIds.apply(i);
         if (!own.isEmpty()) {
-          renamed.copies.put(decision, decision.renamed(own));
+          renamed.copies.put(i, all.get(i).renamed(own));
         }
       }
       if (!renamed.copies.isEmpty()) {
-        renamed.check(standing);
+        renamed.check(all);
       }
     } catch (Failure failure) {
       throw Failure.badInput(
@@ -52,23 +43,34 @@ public record RenamedDecisions(
     return renamed;
   }
 
-  private void check(Collection<Decision> standing) {
+  /** The decision that stands for one: itself, or the last copy that repeats it. */
+  public int standingFor(int index) {
+    Integer next = repeated.get(index);
+    return next == null ? index : standingFor(next);
+  }
+
+  private void check(List<Decision> all) {
     DecisionGraph graph = new DecisionGraph();
-    standing.stream().filter(decision -> !copies.containsKey(decision)).forEach(graph::add);
-    for (Decision decision : standing) {
-      Decision copy = copies.get(decision);
-      if (copy != null) {
-        for (Decision other : graph.replacedBy(copy)) {
-          if (other.note().kind() != copy.note().kind()) {
-            throw Failure.badInput(
-                "%s would stand against %s. Nothing was changed; take one of them back with --forget first."
-                    .formatted(copy.describe(), other.describe()));
-          }
-          repeated.add(other);
-          graph.remove(other);
-        }
-        graph.add(copy);
+    IdentityHashMap<Decision, Integer> indexes = new IdentityHashMap<>();
+    for (int i = 0; i < all.size(); i++) {
+      if (!copies.containsKey(i)) {
+        graph.add(all.get(i));
+        indexes.put(all.get(i), i);
       }
     }
+    copies.forEach(
+        (index, copy) -> {
+          for (Decision other : graph.replacedBy(copy)) {
+            if (other.note().kind() != copy.note().kind()) {
+              throw Failure.badInput(
+                  "%s would stand against %s. Nothing was changed; take one of them back with --forget first."
+                      .formatted(copy.describe(), other.describe()));
+            }
+            repeated.put(Objects.requireNonNull(indexes.get(other)), index);
+            graph.remove(other);
+          }
+          graph.add(copy);
+          indexes.put(copy, index);
+        });
   }
 }

@@ -164,7 +164,7 @@ final class Renamer {
             .map(id -> id.substring(0, id.length() - UNDONE.length()))
             .toList();
     Set<String> taken = taken(steps, aside);
-    Renaming.follow(steps, aside, storage.files()).keySet().stream()
+    moved(steps, aside).keySet().stream()
         .filter(id -> !taken.contains(id))
         .forEach(id -> ids.put(id + UNDONE, id));
     return new RenamingChange(steps, ids, named.position(), ends.size() > MOST_ENDS ? null : ends);
@@ -184,10 +184,10 @@ final class Renamer {
   }
 
   private List<Renaming> inverses(String dataset, String source) {
-    return Stream.of(metadata.query(new UndoableRenamings(dataset, source)))
-        .map(step -> step.renaming().inverse())
-        .toList()
-        .reversed();
+    return inverse(
+        Stream.of(metadata.query(new UndoableRenamings(dataset, source)))
+            .map(step -> step.renaming())
+            .toList());
   }
 
   private RenamingChange undoing(String dataset, List<Renaming> steps) {
@@ -205,7 +205,7 @@ final class Renamer {
 
   /** An id that only gets a record is there under itself. */
   private Map<String, String> newIds(List<Renaming> steps, List<String> named) {
-    Map<String, String> ids = Renaming.follow(steps, named, storage.files());
+    Map<String, String> ids = moved(steps, named);
     taken(steps, named.stream().filter(id -> !ids.containsKey(id)).toList())
         .forEach(resting -> ids.put(resting, resting));
     return ids;
@@ -213,9 +213,21 @@ final class Renamer {
 
   /** Those of some ids that renamings give to a record. */
   private Set<String> taken(List<Renaming> steps, List<String> ids) {
-    return Renaming.follow(
-            steps.reversed().stream().map(Renaming::inverse).toList(), ids, storage.files())
-        .keySet();
+    return moved(inverse(steps), ids).keySet();
+  }
+
+  /** The new ids of the records that have some ids. An id that one only passes through is none. */
+  private Map<String, String> moved(List<Renaming> steps, List<String> ids) {
+    Map<String, String> moved = Renaming.follow(steps, ids, storage.files());
+    if (steps.size() > 1) {
+      Map<String, String> back = Renaming.follow(inverse(steps), moved.values(), storage.files());
+      moved.entrySet().removeIf(each -> !each.getKey().equals(back.get(each.getValue())));
+    }
+    return moved;
+  }
+
+  private static List<Renaming> inverse(List<Renaming> steps) {
+    return steps.reversed().stream().map(Renaming::inverse).toList();
   }
 
   /** Null unless the batch replaces a dump that came with a table. */

@@ -203,6 +203,33 @@ class RenamedLoadsTest extends DatasetsFixture {
   }
 
   @Test
+  void aDecisionOnAnIdThatARecordOnlyPassesThroughStays() throws IOException {
+    marc(book("1", "Floods"), book("2", "Dams"), book("9", "Weirs"));
+    decide("s:2", "s:9");
+    marc(book("1", "Floods"), book("9", "Weirs"));
+    List<Datasets.File> input =
+        List.of(
+            file("t.csv", "old_id,new_id\n1,2\n"),
+            new Datasets.File("a.mrc", new ByteArrayInputStream(book("3", "Floods", "035   $a2"))));
+
+    assertThat(
+            datasets
+                .load(
+                    "d",
+                    caller("both"),
+                    OPTIONS,
+                    Replacement.upTo(100),
+                    true,
+                    input.iterator(),
+                    null)
+                .renamed())
+        .isEqualTo(2);
+    assertThat(decisions(null)).containsExactly("s:2 s:9");
+    datasets.undo("d", "s", caller("undo"));
+    assertThat(decisions(null)).containsExactly("s:2 s:9");
+  }
+
+  @Test
   void aCutDumpHoldsTheRestUnderTheirNewIds() throws IOException {
     dump(rows("", 0, 100), null);
     assertThat(dump(rows("n", 0, 95), table(0, 100)).held()).isEqualTo(5);
