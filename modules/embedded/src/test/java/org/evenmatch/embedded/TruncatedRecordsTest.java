@@ -6,12 +6,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.PreparedChunk;
+import org.evenmatch.job.Preparer;
+import org.evenmatch.job.Presets;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TruncatedRecordsTest {
   private static final String JOB =
@@ -47,6 +58,32 @@ class TruncatedRecordsTest {
     String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
 
     assertThat(pairs("blocking: [[a]]", numbers + row(2, 2))).isOne();
+    String measured = ", compare: [{field: a, levels: [{levenshtein: 1, weight: 1}]}]";
+    assertThat(pairs("blocking: [[a]]" + measured, numbers + row(2, 2))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"isbn", "issn", "barcode", "lccn", "oclc", "oclc_former"})
+  void thePresetReadsAListOfIdentifiersWhole(String field) {
+    JobSpec preset = JobFile.parse(Presets.jobFile("marc21", "d"));
+    ColumnBuilder values = new ColumnBuilder();
+    IntStream.range(0, 20_000).forEach(number -> values.add("9780001%06d".formatted(number)));
+    values.endRow();
+    ColumnBuilder ids = new ColumnBuilder();
+    ids.add("set");
+    ids.endRow();
+
+    PreparedChunk chunk =
+        new Preparer(preset)
+            .prepare(new RecordChunk(ids.build(), Map.of(field, values.build()), new BitSet()));
+
+    assertThat(chunk.truncatedRows()).isZero();
+  }
+
+  @Test
+  void theLastOfALongListIsAKey() throws IOException {
+    String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
+    assertThat(pairs("blocking: [[a]]", numbers + row(2, 24_999))).isOne();
   }
 
   @Test

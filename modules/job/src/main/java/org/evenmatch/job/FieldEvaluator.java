@@ -24,13 +24,17 @@ final class FieldEvaluator {
   /** After a search that did not pay, a node goes without one for this many chunks. */
   private static final int PAUSE = 31;
 
-  /** What a job that truncates reads of a record's field. No ISO 2709 record has more in all. */
+  /**
+   * What a job that truncates reads of a record's field, or of each value of {@link
+   * FieldGraph#keyLists}. No ISO 2709 record has more in all.
+   */
   private static final int MOST_LOADED_BYTES = 100_000;
 
   private final FieldGraph graph;
   private final int[] dependents;
   private final int[] pauses;
   private final boolean truncates;
+  private final BitSet keyLists;
 
   /** By node, made on first use. Like steps share one, and so what it remembers. */
   private final @Nullable Normalizer[] normalizerOf;
@@ -41,6 +45,7 @@ final class FieldEvaluator {
     this.graph = graph;
     dependents = graph.dependents();
     truncates = job.truncates();
+    keyLists = graph.keyLists();
     pauses = new int[graph.size()];
     normalizerOf = new Normalizer[graph.size()];
     normalizers.putAll(Rarity.normalizers(job));
@@ -51,7 +56,7 @@ final class FieldEvaluator {
       int node, RecordChunk chunk, DictionaryColumn[] inputs, BitSet truncated) {
     DictionaryColumn result =
         switch (graph.operation(node)) {
-          case FieldGraph.Load load -> load(load.field(), chunk, truncated);
+          case FieldGraph.Load load -> load(load.field(), keyLists.get(node), chunk, truncated);
           case FieldGraph.Pool _ -> pool(chunk.rows(), inputs);
           case FieldGraph.Join _ -> join(node, chunk.ids(), inputs, truncated);
           case FieldGraph.Normalize normalize -> normalize(node, normalize.step(), inputs[0]);
@@ -76,10 +81,11 @@ final class FieldEvaluator {
     return groups.count() <= items - items / 4;
   }
 
-  private DictionaryColumn load(String name, RecordChunk chunk, BitSet truncated) {
+  private DictionaryColumn load(
+      String name, boolean isKeyList, RecordChunk chunk, BitSet truncated) {
     Column field = name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name);
     return DictionaryColumn.of(
-        truncates ? FieldJoiner.truncate(field, MOST_LOADED_BYTES, truncated) : field);
+        truncates ? FieldJoiner.truncate(field, MOST_LOADED_BYTES, isKeyList, truncated) : field);
   }
 
   /** A record's own field named {@code id} if it has one, and otherwise its id. */

@@ -102,6 +102,30 @@ final class FieldGraph {
     return fields.stream().mapToInt(this::nodeOf).toArray();
   }
 
+  /**
+   * The nodes whose values become keys one by one, as identifiers do. No join multiplies them and
+   * only equality compares them, so a long list of them costs no more than its length.
+   */
+  BitSet keyLists() {
+    BitSet keyed = new BitSet();
+    BitSet costly = new BitSet();
+    job.blocking().forEach(rule -> rule.forEach(field -> keyed.set(nodeOf(field))));
+    for (Comparison comparison : job.model().comparisons()) {
+      comparison.levels().stream()
+          .filter(level -> !(level.condition() instanceof Condition.Exact))
+          .forEach(level -> costly.set(nodeOf(comparison.fieldOf(level))));
+    }
+
+    for (int node = size() - 1; node >= 0; node--) {
+      for (int input : operation(node).equals(new Normalize(PRESENT)) ? new int[0] : inputs(node)) {
+        keyed.set(input, keyed.get(input) || keyed.get(node));
+        costly.set(input, costly.get(input) || costly.get(node) || operation(node) instanceof Join);
+      }
+    }
+    keyed.andNot(costly);
+    return keyed;
+  }
+
   /** For each node, how many others depend on it. */
   int[] dependents() {
     BitSet[] reached = new BitSet[size()];

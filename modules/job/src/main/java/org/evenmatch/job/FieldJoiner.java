@@ -2,6 +2,7 @@ package org.evenmatch.job;
 
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -82,12 +83,17 @@ final class FieldJoiner {
   /**
    * Keeps each row's values that fit, or else the start of its first, and notes the rows that have
    * more.
+   *
+   * @param perValue whether the limit holds for each value, and not for a row's together
    */
-  static Column truncate(Column input, int mostBytes, BitSet truncated) {
+  static Column truncate(Column input, int mostBytes, boolean perValue, BitSet truncated) {
     int[] firsts = input.rowStarts();
     boolean any = false;
     for (int row = 0; input.byteSize() > mostBytes && row < input.rows(); row++) {
-      if (input.start(firsts[row + 1]) - input.start(firsts[row]) > mostBytes) {
+      if (input.start(firsts[row + 1]) - input.start(firsts[row]) > mostBytes
+          && (!perValue
+              || IntStream.range(firsts[row], firsts[row + 1])
+                  .anyMatch(value -> input.length(value) > mostBytes))) {
         truncated.set(row);
         any = true;
       }
@@ -98,7 +104,7 @@ final class FieldJoiner {
     FieldBuilder kept = new FieldBuilder(input.rows(), input.values(), mostBytes);
     for (int row = 0; row < input.rows(); row++) {
       for (int value = firsts[row]; value < firsts[row + 1]; value++) {
-        int room = mostBytes - (input.start(value) - input.start(firsts[row]));
+        int room = mostBytes - (perValue ? 0 : input.start(value) - input.start(firsts[row]));
         if (value == firsts[row] || input.length(value) <= room) {
           kept.add(input.bytes(), input.start(value), fitting(input, value, room));
         }

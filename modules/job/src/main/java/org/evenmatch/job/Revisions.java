@@ -26,12 +26,17 @@ public record Revisions(SortedMap<String, Integer> byName) {
   /** The text of a key. Its hash is a {@link KeyHash}, of which a result may have either. */
   static final String KEYS = "keys";
 
+  /** What {@code oversized: truncate} leaves out. */
+  static final String TRUNCATE = "truncate";
+
   /** The revision of release 0.5.0, and of a function that is new. */
   public static final int FIRST = 1;
 
   /** Every function that has changed since its {@link #FIRST} revision. */
   private static final Map<String, Integer> RAISED =
       Map.ofEntries(
+          // A list of identifiers is read whole.
+          Map.entry(TRUNCATE, 2),
           // Ignores white space around a number.
           Map.entry("within", 2),
           // A single y fits no year of two digits.
@@ -93,6 +98,9 @@ public record Revisions(SortedMap<String, Integer> byName) {
     SortedSet<String> names = new TreeSet<>();
     names.add(FIELDS);
     names.add(KEYS);
+    if (job.truncates()) {
+      names.add(TRUNCATE);
+    }
     for (String name : DerivedField.closure(job.usedFields(), job.fields())) {
       DerivedField field = job.fields().get(name);
       if (field != null) {

@@ -11,7 +11,7 @@ dataset: DATASET
 optional: [computer_medium, disc_format, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
 
 # One library's freak record must not fail everyone's job. A record keeps only the first 100,000 bytes
-# of a loaded field, 1,000 values of a join and 111,111 keys of a rule. A warning counts such records.
+# of a field other than an identifier, 1,000 values of a join and 111,111 keys of a rule. A warning counts such records.
 oversized: truncate
 
 fields:
