@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.evenmatch.format.whole.FittedFields;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.job.Identifiers;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * $z if any member lists it as retired, and else in $a. One LCCN stays in the 010, which cannot be
  * repeated. An 035's other subfields, its <i>qualifiers</i>, stay with its numbers. If a number
  * does not name its system, they may, so such a field is kept once as it is. So is one with several
- * numbers, as nothing tells which a qualifier belongs to.
+ * numbers, as nothing tells which a qualifier belongs to. If that would write a number twice, the
+ * field is kept in an 886.
  */
 final class SystemNumbers {
   private static final String OCLC = "(OCoLC)";
@@ -136,19 +138,29 @@ final class SystemNumbers {
     return isNumber(subfield) ? new Subfield(subfield.code(), number("035", subfield)) : subfield;
   }
 
-  /** Cancels the retired numbers in a field that is kept whole, and notes them all as written. */
-  private WholeField upToDate(WholeField other, Set<String> written) {
+  /** The numbers of an 035 that name their system. */
+  private static List<String> named(WholeField other) {
+    return other.number() != 35
+        ? List.of()
+        : other.subfields().stream()
+            .map(each -> number("035", each))
+            .filter(number -> number.startsWith("("))
+            .toList();
+  }
+
+  /** Cancels the retired numbers in a field that is kept whole. */
+  private WholeField upToDate(WholeField other) {
     if (other.number() != 35) {
       return other;
     }
+
     List<Subfield> subfields = new ArrayList<>();
     for (Subfield each : other.subfields()) {
       String number = number("035", each);
-      boolean named = number.startsWith("(");
-      if (named) {
-        written.add(number);
-      }
-      subfields.add(named && retired.contains(number) ? new Subfield('z', each.text()) : each);
+      subfields.add(
+          number.startsWith("(") && retired.contains(number)
+              ? new Subfield('z', each.text())
+              : each);
     }
     return WholeField.of("035", other.indicators(), subfields);
   }
@@ -209,7 +221,8 @@ final class SystemNumbers {
       others.put(key, alone);
       length += alone.length();
     } else {
-      overflow.addOnce(key, false, repeatable(alone));
+      overflow.addOnce(
+          key, false, named(alone).isEmpty() ? repeatable(alone) : FittedFields.foreign(alone));
     }
   }
 
@@ -227,8 +240,21 @@ final class SystemNumbers {
         break;
       }
     }
-    List<WholeField> whole = others.values().stream().map(each -> upToDate(each, written)).toList();
-    // Those fields cannot take a number's other qualifiers.
+    Set<String> taken = new HashSet<>(qualifiers.keySet());
+    taken.addAll(continued);
+    List<WholeField> whole = new ArrayList<>();
+    for (WholeField other : others.values()) {
+      List<String> named = named(other);
+      if (named.stream().distinct().filter(number -> !taken.contains(number)).count()
+          < named.size()) {
+        whole.add(FittedFields.foreign(other));
+      } else {
+        taken.addAll(named);
+        written.addAll(named);
+        whole.add(upToDate(other));
+      }
+    }
+    // The 010 cannot take a number's qualifiers.
     written.removeAll(qualifiers.keySet());
     for (String number : current) {
       if (!retired.contains(number) && !written.contains(number)) {

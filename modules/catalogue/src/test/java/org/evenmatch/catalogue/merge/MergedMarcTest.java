@@ -240,10 +240,15 @@ class MergedMarcTest {
   }
 
   @Test
-  void aNumberInAFieldThatIsKeptWholeComesAgainWithOtherQualifiers() {
+  void aFieldThatWouldRepeatANumberIsKeptInAn886() {
     assertThat(merge(member("a", "035   $a(X)5$z(X)6$9one"), member("b", "035   $a(X)5$9two")))
-        .filteredOn(line -> line.contains("(X)5"))
-        .containsExactly("035   $a(X)5$9two", "035   $a(X)5$z(X)6$9one");
+        .filteredOn(line -> line.contains("(X)"))
+        .containsExactly("035   $a(X)5$9two", "035   $z(X)6", "886 2 $a035$b  $a(X)5$z(X)6$9one");
+    assertThat(
+            merge(member("a", "035   $a(X)5$z(X)6$9one"), member("b", "035   $a(X)5$z(X)7$9two")))
+        .filteredOn(line -> line.contains("(X)"))
+        .containsExactly(
+            "035   $z(X)7", "035   $a(X)5$z(X)6$9one", "886 2 $a035$b  $a(X)5$z(X)7$9two");
   }
 
   @Test

@@ -30,7 +30,8 @@ public final class FittedFields {
     return pieces(uncut ? foreign(safe) : safe);
   }
 
-  static WholeField foreign(WholeField field) {
+  /** An 886 that holds the field as it is. */
+  public static WholeField foreign(WholeField field) {
     return WholeField.of(
         "886",
         "%s \u001Fa%s\u001Fb%s"
