@@ -309,9 +309,14 @@ public final class Engine implements AutoCloseable {
 
   /** The same, from labels unless they are null. */
   public synchronized Training train(String jobFile, @Nullable Labels labels) {
+    return train(jobFile, labels, false);
+  }
+
+  private Training train(String jobFile, @Nullable Labels labels, boolean suggested) {
     var _ = JobFile.parse(jobFile, batches.snapshot().fields());
     Trainer trainer = new Trainer(jobFile, labels);
-    return draw(trainer.request(), trainer::fit);
+    return draw(
+        trainer.request(), (files, drawn, heap) -> trainer.fit(files, drawn, suggested, heap));
   }
 
   /**
@@ -325,7 +330,7 @@ public final class Engine implements AutoCloseable {
       String dataset, @Nullable Boolean link, @Nullable Labels labels) {
     return new Suggester(
             dataset, List.copyOf(batches.snapshot().fields()), hasMarc(), link, this::draw)
-        .suggest(labels != null, jobFile -> train(jobFile, labels));
+        .suggest(labels != null, jobFile -> train(jobFile, labels, true));
   }
 
   /** Whether some load so far was of MARC records. */

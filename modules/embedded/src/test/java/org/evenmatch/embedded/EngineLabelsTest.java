@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.evaluate.Labels;
-import org.evenmatch.train.Training;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,13 +109,11 @@ class EngineLabelsTest extends TrainingFixture {
   }
 
   @Test
-  void householdsWithoutDuplicatesPassForMatchesUnlessLabelsSayOtherwise() throws IOException {
+  void householdsWithoutDuplicatesAreRefusedWithOrWithoutLabels() throws IOException {
     List<Map<String, String>> records = people.households(2000, 1, 0);
     records.addAll(people.households(500, 4, 0));
     add(null, records);
-    Training training = engine.train(JOB);
-    assertThat(training.matches()).isGreaterThan(500);
-    assertThat(training.warnings()).anyMatch(text -> text.contains("like a household"));
+    assertThatThrownBy(() -> engine.train(JOB)).hasMessageContaining("like a household");
 
     Labels truth = labels("id,entity_id", records.stream().map(one -> id(one) + "," + id(one)));
     assertThatThrownBy(() -> engine.train(JOB, truth)).hasMessageContaining("but 0 of the");

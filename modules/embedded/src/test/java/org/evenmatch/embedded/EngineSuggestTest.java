@@ -2,6 +2,7 @@ package org.evenmatch.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.LocalDate;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.train.Training;
@@ -27,6 +29,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EngineSuggestTest extends TrainingFixture {
   private final Random random = new Random(1);
+
+  @Test
+  @KnownIssue(
+      value = "suggest only warns if it may have taken households for matches",
+      failsAt = "the refusal")
+  void householdsWithoutDuplicatesAreRefused() {
+    add(null, withoutPassports(people.households(2000, 1, 0)));
+    add(null, withoutPassports(people.households(500, 4, 0)));
+
+    assertThat(catchThrowable(() -> engine.suggest("people", null, null)))
+        .as("the refusal")
+        .isNotNull();
+  }
 
   @Test
   void householdsAreToldFromDuplicatesAndTheFileIsStable() {

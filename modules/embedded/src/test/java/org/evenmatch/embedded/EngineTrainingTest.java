@@ -234,12 +234,15 @@ class EngineTrainingTest extends TrainingFixture {
   }
 
   @Test
-  void dataWithoutDuplicatesIsRefusedOrWarnedOf() {
+  void dataWithoutDuplicatesIsRefusedUnlessItsFieldsMayChange() {
     add(null, people.households(2000, 1, 0));
     assertThatThrownBy(() -> engine.train(JOB.replaceAll(".*suburb.*\n", "")))
         .hasMessageContaining("too few duplicates");
     add(null, people.households(500, 4, 0));
-    assertThat(engine.train(JOB).warnings()).anyMatch(text -> text.contains("disagree on 'first'"));
+    assertThatThrownBy(() -> engine.train(JOB)).hasMessageContaining("disagree on 'first', 'born'");
+    String stated = JOB.replaceAll("field: (first|born),", "$0 may_change: true,");
+    assertThat(engine.train(stated).warnings())
+        .anyMatch(text -> text.contains("disagree on 'first'"));
   }
 
   @Test

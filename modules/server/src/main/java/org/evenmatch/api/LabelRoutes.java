@@ -65,12 +65,12 @@ final class LabelRoutes {
       String jobFile = request.jobFile();
       TrainingFlow.Request sample = new Trainer(jobFile, null).request();
       request.takeTurn(turn);
-      return fit(request, request.idempotencyKey(), sample, () -> null);
+      return fit(request, request.idempotencyKey(), sample, () -> null, false);
     }
     CopiedFiles files = receive(request, 2);
     String jobFile = ApiRequest.text(files.open(files.entries().getFirst()));
     Supplier<@Nullable Labels> labels = () -> labels(request, files, _ -> {});
-    return fit(request, request.idempotencyKey(), sample(request, jobFile, labels), labels);
+    return fit(request, request.idempotencyKey(), sample(request, jobFile, labels), labels, false);
   }
 
   private Training suggest(ApiRequest request) throws IOException {
@@ -103,7 +103,8 @@ final class LabelRoutes {
     Boolean link = request.optional("link") == null ? null : request.flag("link");
     return new Suggester(dataset, fields.names(), hasMarc, link, sampler)
         .suggest(
-            labelled, job -> fit(request, keyOf.apply(job), sample(request, job, labels), labels));
+            labelled,
+            job -> fit(request, keyOf.apply(job), sample(request, job, labels), labels, true));
   }
 
   /** Takes so many files, of which the last has the labels, and only then waits for the turn. */
@@ -197,7 +198,8 @@ final class LabelRoutes {
       ApiRequest request,
       String key,
       TrainingFlow.Request sample,
-      Supplier<@Nullable Labels> labels) {
+      Supplier<@Nullable Labels> labels,
+      boolean suggested) {
     return draw(
         request,
         key,
@@ -206,7 +208,7 @@ final class LabelRoutes {
           Labels known = labels.get();
           long held = known == null ? 0 : known.heapBytes();
           return new Trainer(sample.jobFile(), known)
-              .fit(files, drawn, bytes -> heap.accept(held + bytes));
+              .fit(files, drawn, suggested, bytes -> heap.accept(held + bytes));
         });
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.ScoreModel;
@@ -221,6 +222,32 @@ final class ModelFit {
         Math.floor(Arrays.stream(vetoed).flatMapToDouble(Arrays::stream).max().orElseThrow()) + 1);
   }
 
+  /** Refuses matches that may be relatives, unless the job file says that the field may change. */
+  void requireNoRelatives() {
+    double[][] matching = count(p -> matches[p]);
+    List<String> fields =
+        IntStream.range(0, matching.length)
+            .filter(c -> mayPartRelatives(c, matching[c]) && !text.mayChange(c))
+            .mapToObj(c -> "'" + field(c) + "'")
+            .toList();
+    if (!fields.isEmpty()) {
+      throw Failure.badInput(
+          ("most of the likely matches disagree on %s, so they may be merely related, like a household."
+                  + " Give --labels, or if duplicates do disagree there, mark those comparisons 'may_change: true'")
+              .formatted(String.join(", ", fields)));
+    }
+  }
+
+  /** Whether most matches disagree in a comparison, given their counts by its levels. */
+  private boolean mayPartRelatives(int c, double[] matching) {
+    int otherwise = baseline.otherwise(c);
+    double all = Arrays.stream(matching).sum();
+    return labels == null
+        && matching[otherwise] > 0.8 * all
+        && all > 0.1 * pairs.total(matches)
+        && baseline.guess[c][otherwise] < baseline.chance[c][otherwise];
+  }
+
   private List<String> warnings(double[][] seen, double[][] shares, double expectedF1) {
     List<String> warnings = new ArrayList<>();
     double[][] matching = count(p -> matches[p]);
@@ -230,10 +257,7 @@ final class ModelFit {
         warnings.add(
             "no sampled pair has '%s' on both sides, so its weights are unchanged"
                 .formatted(field(c)));
-      } else if (labels == null
-          && disagreeing > 0.8
-          && Arrays.stream(matching[c]).sum() > 0.1 * pairs.total(matches)
-          && baseline.guess[c][baseline.otherwise(c)] < baseline.chance[c][baseline.otherwise(c)]) {
+      } else if (mayPartRelatives(c, matching[c])) {
         warnings.add(
             "%.0f%% of the matches disagree on '%s'; check that they are duplicates, and not merely related like a household"
                 .formatted(100 * disagreeing, field(c)));

@@ -60,15 +60,18 @@ public final class Trainer {
   /**
    * Fits the job to a sample.
    *
+   * @param suggested whether the program wrote the job file, so that no user could mark its fields
    * @param heap is told how many bytes the fit needs in all, before it takes them, and may refuse
    */
-  public Training fit(FileSource files, TrainingFlow.Drawn drawn, LongConsumer heap) {
+  public Training fit(
+      FileSource files, TrainingFlow.Drawn drawn, boolean suggested, LongConsumer heap) {
     try (ExecutorService thread = ComputeThreads.executor()) {
-      return Waits.result(thread.submit(() -> fitHere(files, drawn, heap)));
+      return Waits.result(thread.submit(() -> fitHere(files, drawn, suggested, heap)));
     }
   }
 
-  private Training fitHere(FileSource files, TrainingFlow.Drawn drawn, LongConsumer heap) {
+  private Training fitHere(
+      FileSource files, TrainingFlow.Drawn drawn, boolean suggested, LongConsumer heap) {
     TrainingSample sample = TrainingSample.load(files, drawn, job, heap);
     long held = sample.heapBytes();
     SampleLabels known = labels == null ? null : new SampleLabels(labels, named, sample);
@@ -105,7 +108,11 @@ public final class Trainer {
       throw found.askForOnePerSource();
     }
     found.requireEnough(job, allowed);
-    Training training = new ModelFit(job, text, baseline, found, sampled.share()).result();
+    ModelFit fit = new ModelFit(job, text, baseline, found, sampled.share());
+    if (!suggested) {
+      fit.requireNoRelatives();
+    }
+    Training training = fit.result();
     LookAlikes.requireApart(job, JobFile.parse(training.jobFile()));
     return training;
   }
