@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,13 +29,16 @@ import org.jspecify.annotations.Nullable;
  * @param publications the recent ones, oldest first. {@link #history} has all.
  * @param editions that of the latest publication, and then those of the ones before it, as far as
  *     they are kept
+ * @param hiddenBefore the publications before this number are trimmed, and stay only for the {@link
+ *     ChurnGuard}. Users get the {@link #visible} ones.
  */
 public record Catalogue(
     String dataset,
     long lastNumber,
     List<PublicationInfo> publications,
     List<Kept> editions,
-    Archive archive) {
+    Archive archive,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long hiddenBefore) {
   /** The percentage of the published records that may leave or move, unless the user says more. */
   public static final double MAX_CHURN = 5;
 
@@ -108,6 +112,15 @@ public record Catalogue(
     publications = List.copyOf(summed);
     // Formats before 8 have none.
     archive = Objects.requireNonNullElse(archive, Archive.NONE);
+  }
+
+  public Catalogue(
+      String dataset,
+      long lastNumber,
+      List<PublicationInfo> publications,
+      List<Kept> editions,
+      Archive archive) {
+    this(dataset, lastNumber, publications, editions, archive, null);
   }
 
   public static Catalogue empty(String dataset) {
@@ -194,7 +207,8 @@ public record Catalogue(
 
   /** The same publications, of which the next gets a number above this one. */
   public Catalogue skipping(long number) {
-    return new Catalogue(dataset, Math.max(number, lastNumber), publications, editions, archive);
+    return new Catalogue(
+        dataset, Math.max(number, lastNumber), publications, editions, archive, hiddenBefore);
   }
 
   /** Adds an edition that was prepared after the latest publication, unless it churns too much. */
@@ -235,7 +249,7 @@ public record Catalogue(
     long later = Math.max(time, last.time());
     timed.set(timed.size() - 1, last.at(later));
     kept.set(0, kept.getFirst().with(new ChangeTimes.Stored(kept.getFirst().timesFile(), later)));
-    return new Catalogue(dataset, lastNumber, timed, kept, archive);
+    return new Catalogue(dataset, lastNumber, timed, kept, archive, hiddenBefore);
   }
 
   /**
@@ -284,7 +298,7 @@ public record Catalogue(
             false,
             null),
         next.edition().with(times),
-        editions);
+        withLayer(next.withdrawals()).editions);
   }
 
   /** Times only rise, whatever the nodes' clocks say. */
@@ -301,7 +315,7 @@ public record Catalogue(
   public Catalogue withLayer(FileRef layer) {
     List<Kept> kept = new ArrayList<>(editions);
     kept.set(0, kept.getFirst().under(layer));
-    return new Catalogue(dataset, lastNumber, publications, kept, archive);
+    return new Catalogue(dataset, lastNumber, publications, kept, archive, hiddenBefore);
   }
 
   /** Forgets the publications before one. Ids and successors stay as they are. */
@@ -309,6 +323,28 @@ public record Catalogue(
     if (number != oldest()) {
       var _ = history(files).get(number);
     }
+    return from(number);
+  }
+
+  /** The same for users, while the churn guard can still count from an earlier publication. */
+  public Catalogue hideBefore(long number, FileSource files) {
+    var _ = visible().trimBefore(number, files);
+    return number == oldest()
+        ? this
+        : new Catalogue(dataset, lastNumber, publications, editions, archive, number);
+  }
+
+  /** Without the hidden publications. */
+  public Catalogue visible() {
+    return hiddenBefore == null ? this : from(hiddenBefore);
+  }
+
+  /** Forgets the hidden publications before one. */
+  public Catalogue freeBefore(long number) {
+    return hiddenBefore == null || number <= oldest() ? this : from(Math.min(number, hiddenBefore));
+  }
+
+  private Catalogue from(long number) {
     List<PublicationInfo> kept =
         publications.stream().filter(each -> each.number() >= number).toList();
     return new Catalogue(
@@ -318,7 +354,8 @@ public record Catalogue(
         editions.stream().limit(kept.size()).toList(),
         kept.getFirst().number() == number && kept.getFirst().changes() != null
             ? Archive.NONE
-            : archive.from(number, 0));
+            : archive.from(number, 0),
+        hiddenBefore != null && hiddenBefore > number ? hiddenBefore : null);
   }
 
   /** Forgets the records of the publications before one, but not those of the latest two. */
@@ -329,7 +366,8 @@ public record Catalogue(
         lastNumber,
         publications,
         editions.stream().limit(kept).toList(),
-        archive.volumes().isEmpty() ? archive : archive.from(0, number));
+        archive.volumes().isEmpty() ? archive : archive.from(0, number),
+        hiddenBefore);
   }
 
   /** Moves its oldest recent publications into the archive. Empty if the fold no longer fits. */
@@ -360,7 +398,8 @@ public record Catalogue(
             lastNumber,
             recent,
             editions.stream().limit(recent.size()).toList(),
-            new Archive(oldest(), rewindFrom, lastRevert, fold.volumes(), anchors).from(0, 0)));
+            new Archive(oldest(), rewindFrom, lastRevert, fold.volumes(), anchors).from(0, 0),
+            hiddenBefore));
   }
 
   /** For reading a publication with this edition as if it were the latest. */
@@ -386,6 +425,7 @@ public record Catalogue(
         next.number(),
         Stream.concat(publications.stream(), Stream.of(next)).toList(),
         Stream.concat(Stream.of(edition), earlier.stream()).toList(),
-        archive);
+        archive,
+        hiddenBefore);
   }
 }

@@ -90,12 +90,11 @@ public final class PublicationHistory {
         : publication.sources(files);
   }
 
-  /**
-   * Whether a kept publication may have removed records of a source, or a recent one changed any.
-   */
+  /** Whether a source has come or gone, also in trimmed publications, or has changed lately. */
   public boolean hasHad(String source) {
     return catalogue.publications().reversed().stream()
             .anyMatch(each -> sources(each).containsKey(source))
+        || catalogue.changeTimes(files).sourcesFrom().containsKey(source)
         || volumes().stream().anyMatch(volume -> volume.shrunk().contains(source));
   }
 

@@ -40,10 +40,10 @@ public record RenamedIds(LayeredTable table) implements FileList {
   /** An id that a record had, from the publication of one issue up to that of another. */
   record Name(ByteSlice id, long from, long until) {}
 
-  private record Step(long issue, ByteSlice next) {
+  private record Step(long issue, ByteSlice next, boolean passed) {
     static Step of(ByteSlice value) {
       ByteReader in = value.reader();
-      return new Step(in.readVar(), ByteSlice.read(in));
+      return new Step(in.readVar(), ByteSlice.read(in), in.hasMore());
     }
 
     /** Where it takes the record with an id. */
@@ -52,11 +52,19 @@ public record RenamedIds(LayeredTable table) implements FileList {
     }
   }
 
-  /** The row of an id that became {@code next}, or for an empty one {@link #displaced}. */
-  public static KeyedRow row(ByteSlice id, long issue, ByteSlice next) {
+  /**
+   * The row of an id that became {@code next}, or for an empty one {@link #displaced}.
+   *
+   * @param passed whether the record only had the id between two renamings, so that no way back
+   *     leads to it
+   */
+  public static KeyedRow row(ByteSlice id, long issue, ByteSlice next, boolean passed) {
     ByteWriter value = new ByteWriter(32);
     value.writeVar(issue);
     next.write(value);
+    if (passed) {
+      value.writeByte(1);
+    }
     return new KeyedRow(id, ByteSlice.of(value));
   }
 
@@ -107,7 +115,7 @@ public record RenamedIds(LayeredTable table) implements FileList {
               if (step.issue == issue) {
                 earlier.remove(row.key(), row.key());
                 ByteSlice next = step.from(row.key());
-                if (ids.contains(next)) {
+                if (!step.passed && ids.contains(next)) {
                   earlier.put(ByteSlice.of(next.toArray()), ByteSlice.of(row.key().toArray()));
                 }
               }

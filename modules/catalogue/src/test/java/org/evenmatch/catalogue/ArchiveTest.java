@@ -23,7 +23,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.history.ArchiveFlow;
@@ -246,13 +245,12 @@ class ArchiveTest {
   }
 
   @Test
-  @KnownIssue(value = "a trim makes the churn guard forget the day's churn", failsAt = "refusal")
   void churnAddsUpAcrossATrim() {
     test.load(
         "a", IntStream.range(0, 3_000).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
     test.publish(100);
     for (int from : List.of(0, 900)) {
-      test.become(test.catalogue.trimBefore(test.catalogue.lastNumber(), test.files));
+      test.become(test.catalogue.hideBefore(test.catalogue.lastNumber(), test.files));
       test.load(
           "a",
           IntStream.range(from, from + 900)
@@ -262,8 +260,12 @@ class ArchiveTest {
     }
 
     assertThat(catchThrowable(() -> new ChurnGuard(5).check(test.catalogue, 1L, test.files)))
-        .as("refusal")
-        .isNotNull();
+        .hasMessageContaining("1,800 of the 3,000");
+    assertThat(test.catalogue.visible().oldest()).isEqualTo(2);
+    assertThatThrownBy(() -> test.catalogue.hideBefore(1, test.files))
+        .hasMessageContaining("no publication 1");
+    assertThat(test.catalogue.freeBefore(1)).isEqualTo(test.catalogue);
+    assertThat(test.catalogue.freeBefore(3)).isEqualTo(test.catalogue.visible());
   }
 
   private long pick(Random random) {

@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.TestSnapshots;
@@ -166,15 +165,30 @@ class MergeFlowTest {
   }
 
   @Test
-  @KnownIssue(value = "a batch of several sources has all names between", failsAt = "the refusal")
-  void soIsOneWhoseNameLiesBetweenThoseOfABatch() {
+  void soIsOneWhoseNameLiesBetweenThoseOfABatch() throws IOException {
     TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
     test.load(null, List.of(row("a:1", 1, 1), row("c:1", 2, 1)));
     test.publish(100);
 
     assertThat(catchThrowable(() -> merged(test, null, "b", List.of())))
-        .as("the refusal")
-        .isNotNull();
+        .hasMessageEndingWith("no source b");
+    assertThat(merged(test, null, "c", List.of("a"))).hasSize(1);
+  }
+
+  @Test
+  void aSourceThatWasPublishedStaysKnownAfterARevertAndATrim() throws IOException {
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    test.load("a", List.of(row("a:1", 1, 1)));
+    test.publish(100);
+    test.load("b", List.of(row("b:1", 2, 1)));
+    test.publish(100);
+    test.revertTo(1);
+    test.revertTo(1);
+    test.become(test.catalogue.trimBefore(4, test.files));
+
+    assertThat(merged(test, 4L, "b", List.of())).isEmpty();
+    assertThatThrownBy(() -> merged(test, 4L, "ab", List.of()))
+        .hasMessageEndingWith("no source ab");
   }
 
   private static List<TestSnapshots.Row> randomRows(

@@ -15,7 +15,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.table.HashSpan;
 import org.junit.jupiter.api.Test;
@@ -263,9 +262,6 @@ class RenamedRecordsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a revert may lose track of a record that was renamed twice while unpublished",
-      failsAt = "successors")
   void aRevertFollowsARecordThatWasRenamedTwiceWhileUnpublished() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
     real.load("a", List.of(TestCatalogue.row("a:first", 99, 0)));
@@ -291,6 +287,30 @@ class RenamedRecordsTest {
     assertThat(retired.stream().filter(id -> real.latest().entity(id).isPresent()))
         .as("successors")
         .hasSize(20);
+  }
+
+  @Test
+  void aRevertOfARevertRetiresAnIdWithTheMembersThatItHadLast() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load(
+        "a",
+        IntStream.range(1, 12)
+            .mapToObj(i -> TestCatalogue.row("a:" + i, i < 4 ? 0 : 2 + i % 2, 0))
+            .toList());
+    real.publish(100);
+    LastingId id = real.latest().entityOf("a:1").orElseThrow();
+    real.load("a", List.of(TestCatalogue.row("a:1", 2, 0), TestCatalogue.row("a:2", 2, 0)));
+    real.publish(100);
+    real.load("a", List.of(TestCatalogue.row("a:3", 3, 0)));
+    real.publish(100);
+    assertThat(real.latest().entity(id).map(PublishedEntities.Entity::id))
+        .isEqualTo(real.latest().entityOf("a:3"));
+
+    real.revertTo(1);
+    real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
+
+    assertThat(real.latest().entity(id).map(PublishedEntities.Entity::id))
+        .isEqualTo(real.latest().entityOf("a:1"));
   }
 
   @Test

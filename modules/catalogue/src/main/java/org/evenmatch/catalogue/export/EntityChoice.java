@@ -50,7 +50,7 @@ abstract sealed class EntityChoice permits JobChoice, PublishedChoice {
 
   abstract boolean hasDeletions();
 
-  /** Whether a kept publication has changed records of this source. */
+  /** See {@link org.evenmatch.catalogue.PublicationHistory#hasHad}. */
   boolean hasHad(String source, FileSource files) {
     return false;
   }

@@ -18,6 +18,7 @@ import org.evenmatch.dataset.export.LiveRecordsFlow;
 import org.evenmatch.dataset.export.SurveyRecords;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.SnapshotPart;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
@@ -257,7 +258,7 @@ public final class MergeFlow implements Flow {
   }
 
   private void requireKnown(String source, FileSource files, MergedOutput output) {
-    if (snapshot.ofSource(source).batches().isEmpty() && !choice.hasHad(source, files)) {
+    if (!choice.hasHad(source, files) && !SourcePrefixes.has(files, snapshot, source)) {
       output.refuse("the job's records have no source " + source);
     }
   }

@@ -32,7 +32,7 @@ import org.evenmatch.task.Work;
 
 /**
  * Takes one shard of the ids that were changed since an earlier edition, and retires those that are
- * not live in it.
+ * not live in it. It does the same the other way round, for a revert of the revert.
  */
 record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept earlier)
     implements Work<RetireIds.Saved> {
@@ -42,12 +42,15 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
   private static final int PROBES_AT_ONCE = 4_096;
 
   /**
-   * A span of three tables.
+   * A span of four tables.
    *
    * @param changed the ids that the revert changes
+   * @param returning the withdrawals over the latest edition, of the ids that return
    * @param timed the ids that the latest publication changed, with its time
    */
-  record Saved(SortedTable changed, SortedTable withdrawals, SortedTable timed) implements Packed {}
+  record Saved(
+      SortedTable changed, SortedTable withdrawals, SortedTable returning, SortedTable timed)
+      implements Packed {}
 
   /** A last member, under the record's id in the publication of an issue. */
   private record Member(LastingId entity, ByteSlice id, long issue) {}
@@ -58,46 +61,70 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
     PublishedEntities now = PublishedEntities.open(files, latest);
     PublishedEntities then = PublishedEntities.open(files, earlier);
     Renamings renamings = new Renamings(now.renamedIds(), then.renamedIds(), files);
+    Renamings back = renamings.reversed();
     SortedTableWriter changed = new SortedTableWriter(context, TableLayout.PLAIN.forLayer());
-    SortedTableWriter withdrawals =
-        new SortedTableWriter(context, then.entities().format().forLayer());
+    SortedTable withdrawals;
+    SortedTable returning;
     try (RowSorter ids = new RowSorter(context);
-        RowSorter rows = new RowSorter(context)) {
+        RowSorter rows = new RowSorter(context);
+        RowSorter rowsBack = new RowSorter(context)) {
       List<Member> renamed = new ArrayList<>();
+      List<Member> renamedBack = new ArrayList<>();
       ids.addInput(0, shard).sorted().distinct().stream()
           .gather(Gatherers.windowFixed(PROBES_AT_ONCE))
           .forEach(
               some -> {
-                Set<ByteSlice> gone = new HashSet<>();
+                Set<ByteSlice> named = new HashSet<>();
                 for (KeyedRow id : some) {
                   if (id.value().equals(DIFFERS)) {
                     changed.add(id.with(ByteSlice.EMPTY));
                   } else {
-                    gone.add(id.key());
+                    named.add(id.key());
                   }
                 }
-                probe(then, gone, files)
+                Set<ByteSlice> gone = new HashSet<>(named);
+                probe(then, named, files)
                     .filter(row -> EntityEntries.isMember(row.value()))
                     .forEach(row -> gone.remove(row.key()));
-                probe(now, gone, files)
-                    .filter(row -> gone.contains(row.key()))
-                    .forEach(row -> retire(row, renamings, renamed, rows));
+                Set<ByteSlice> returned = new HashSet<>(named);
+                returned.removeAll(gone);
+                probe(now, named, files)
+                    .forEach(
+                        row -> {
+                          if (gone.contains(row.key())) {
+                            retire(row, renamings, renamed, rows);
+                          } else if (EntityEntries.isMember(row.value())) {
+                            returned.remove(row.key());
+                          } else if (returned.contains(row.key())
+                              && EntityEntries.isSuccessor(row.value())) {
+                            rowsBack.add(row);
+                          }
+                        });
+                probe(then, returned, files)
+                    .forEach(row -> retire(row, back, renamedBack, rowsBack));
               });
-      renamings
-          .translate(renamed)
-          .forEach(member -> rows.add(EntityEntries.withdrawn(member.entity, member.id)));
-      rows.sorted().distinct().forEach(withdrawals::add);
+      withdrawals = layer(context, then, renamings.translate(renamed), rows);
+      returning = layer(context, now, back.translate(renamedBack), rowsBack);
     }
+
     ChangeTimes times = Objects.requireNonNull(latest.times()).open(files);
     SortedTableWriter timed = new SortedTableWriter(context, times.table().format().forLayer());
     ChangeTimes.changedRows(files, times.changed(), times.changedAt(), span).forEach(timed::add);
-    return new Saved(changed.table(), withdrawals.table(), timed.table());
+    return new Saved(changed.table(), withdrawals, returning, timed.table());
+  }
+
+  private static SortedTable layer(
+      TaskContext context, PublishedEntities over, List<Member> members, RowSorter rows) {
+    SortedTableWriter layer = new SortedTableWriter(context, over.entities().format().forLayer());
+    members.forEach(member -> rows.add(EntityEntries.withdrawn(member.entity, member.id)));
+    rows.sorted().distinct().forEach(layer::add);
+    return layer.table();
   }
 
   private static Stream<KeyedRow> probe(
       PublishedEntities edition, Set<ByteSlice> ids, FileSource files) {
     long[] hashes = ids.stream().mapToLong(ByteSlice::hash).sorted().distinct().toArray();
-    return edition.entities().probe(files, hashes).stream();
+    return edition.entities().probe(files, hashes).stream().filter(row -> ids.contains(row.key()));
   }
 
   /** A member that may need another id goes to {@code renamed} first. */
@@ -130,6 +157,10 @@ record RetireIds(int shard, HashSpan span, Catalogue.Kept latest, Catalogue.Kept
       FileSource files) {
     Renamings(RenamedIds latest, RenamedIds target, FileSource files) {
       this(latest, target, latest.issues(files), target.issues(files), files);
+    }
+
+    Renamings reversed() {
+      return new Renamings(target, latest, wanted, own, files);
     }
 
     boolean differ() {

@@ -172,7 +172,8 @@ public record RevertFlow(
         Stream.of(
                 new CatalogueFile.Changes(joined(taken, TakenBack::rows), counts, shapes),
                 new CatalogueFile.Times(before, joined(retired, RetireIds.Saved::changed)),
-                new CatalogueFile.Withdrawals(joined(retired, RetireIds.Saved::withdrawals)))
+                new CatalogueFile.Withdrawals(joined(retired, RetireIds.Saved::withdrawals)),
+                new CatalogueFile.Withdrawals(joined(retired, RetireIds.Saved::returning)))
             .map(file -> file.save(flow.sink()))
             .toList();
     List<FileRef> keep = new ArrayList<>(saved);
@@ -183,6 +184,7 @@ public record RevertFlow(
             !target.equals(origin),
             saved.get(0),
             saved.get(1),
+            saved.get(3),
             counts.values().stream().reduce(ChangeCounts.NONE, ChangeCounts::plus)),
         keep);
   }

@@ -68,8 +68,9 @@ record MoveEntries(
         boolean left = id.isTombstone() && claims.take() != null;
         KeyedRow last = claims.isAt(id) ? claims.peek() : null;
         boolean won = false;
-        for (KeyedRow claim; (claim = claims.takeAt(id)) != null; ) {
-          won |= move(claim, won, out);
+        boolean passed = false;
+        for (KeyedRow claim; (claim = claims.takeAt(id)) != null; passed = true) {
+          won |= move(claim, won, passed, out);
         }
         if (left && !won) {
           out.send(entries, id);
@@ -85,13 +86,16 @@ record MoveEntries(
   }
 
   /** Returns whether the claim is of a published record. */
-  private boolean move(KeyedRow claim, boolean displaced, RowSender out) {
+  private boolean move(KeyedRow claim, boolean displaced, boolean passed, RowSender out) {
     ByteReader in = claim.value().reader();
     in.skip(Integer.BYTES);
     KeyedRow entry = new KeyedRow(ByteSlice.read(in), ByteSlice.read(in));
     ByteSlice id = displaced ? RenamedIds.displaced(entry.key(), issue) : claim.key();
     if (!id.equals(entry.key())) {
-      out.send(leads, RenamedIds.row(entry.key(), issue, displaced ? ByteSlice.EMPTY : id));
+      out.send(
+          leads,
+          RenamedIds.row(
+              entry.key(), issue, displaced ? ByteSlice.EMPTY : id, passed && !displaced));
       if (!entry.isTombstone()) {
         out.send(entries, RenamedRecords.row(id, RecordEntry.of(entry), entry.key()));
       }

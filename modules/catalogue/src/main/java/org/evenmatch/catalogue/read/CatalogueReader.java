@@ -26,6 +26,7 @@ import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.search.PublishedRules;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.table.ByteSlice;
@@ -115,15 +116,13 @@ public final class CatalogueReader {
     return entities.entityOf(recordId).flatMap(entities::entity);
   }
 
-  /**
-   * Refuses a source that no kept publication has had, whose table would look like a quiet night's.
-   */
+  /** Refuses a source that no publication has had, whose table would look like a quiet night's. */
   public void requireKnown(@Nullable String source) {
     var _ = CatalogueTables.ofSource(source);
     // The snapshot has a source whose last change has been trimmed.
     if (source != null
         && !history.hasHad(source)
-        && latestSnapshot().ofSource(source).batches().isEmpty()) {
+        && !SourcePrefixes.has(editions.files(), latestSnapshot(), source)) {
       throw Failure.badInput("the published records have no source " + source);
     }
   }

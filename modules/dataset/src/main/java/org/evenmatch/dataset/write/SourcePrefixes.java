@@ -50,6 +50,16 @@ public final class SourcePrefixes {
     }
   }
 
+  /** Whether a batch is of a source, or has one of its ids. Only an id proves that, no range. */
+  public static boolean has(FileSource files, Snapshot snapshot, String source) {
+    ReplacedSources named = new ReplacedSources(List.of(source));
+    return snapshot.sources().contains(source)
+        || snapshot.ofSource(source).batches().stream()
+            .filter(batch -> batch.source() == null)
+            .flatMap(batch -> batch.segments().stream())
+            .anyMatch(segment -> named.rowsOf(segment, files).findAny().isPresent());
+  }
+
   /** Throws BAD_INPUT if the source is new, and live records have ids that start with its name. */
   public static void checkName(FileSource files, String source, List<Batch> before) {
     IdRange ids = IdRange.ofSource(source);

@@ -125,12 +125,19 @@ public final class Archiver {
                 .map(order -> order.rules)
                 .map(StandingOrder.Rules::keepDays)
                 .orElse(null);
+        long guarded =
+            state
+                .orders()
+                .find(dataset)
+                .map(order -> order.progress == null ? 0 : order.progress.first())
+                .orElse(Long.MAX_VALUE);
         boolean expires =
             Threads.passed(keepDays == null ? IDLE : IDLE.dividedBy(10), own.expiredAt);
         if (expires || named.changedAfter(name, own.seen)) {
           own.seen = named.position();
           own.expiredAt = expires ? System.nanoTime() : own.expiredAt;
-          own.thread = Thread.ofVirtual().unstarted(() -> tidy(dataset, own, expires, keepDays));
+          own.thread =
+              Thread.ofVirtual().unstarted(() -> tidy(dataset, own, expires, keepDays, guarded));
           starts.add(own.thread::start);
         }
       }
@@ -138,10 +145,11 @@ public final class Archiver {
     return starts;
   }
 
-  private void tidy(String dataset, Watched own, boolean expires, @Nullable Double keepDays) {
+  private void tidy(
+      String dataset, Watched own, boolean expires, @Nullable Double keepDays, long guarded) {
     try {
       if (expires) {
-        log.tidy(dataset, now -> new StoredCatalogue.Next(expire(now, keepDays)));
+        log.tidy(dataset, now -> new StoredCatalogue.Next(expire(now, keepDays, guarded)));
       }
       Catalogue catalogue = log.read(dataset).catalogue();
       if (isDue(catalogue, own)) {
@@ -152,21 +160,23 @@ public final class Archiver {
     }
   }
 
-  private Catalogue expire(Catalogue catalogue, @Nullable Double keepDays) {
+  /** The churn guard looks back for a day, but no further than the publication {@code guarded}. */
+  private Catalogue expire(Catalogue catalogue, @Nullable Double keepDays, long guarded) {
     if (!catalogue.hasPublications()) {
       return catalogue;
     }
     long now = System.currentTimeMillis();
     PublicationHistory history = catalogue.history(store);
-    Catalogue kept = catalogue.keepingRecordsFrom(history.numberAt(now - Catalogue.DAY_MILLIS));
-    if (keepDays == null) {
-      return kept;
+    long dayAgo = history.numberAt(now - Catalogue.DAY_MILLIS);
+    Catalogue kept = catalogue.keepingRecordsFrom(dayAgo);
+    if (keepDays != null) {
+      // The latest two stay, so that a revert has one to go back to.
+      long oldest = history.numberAt(now - (long) (keepDays * Catalogue.DAY_MILLIS));
+      List<PublicationInfo> recent = catalogue.publications();
+      long first = Math.min(oldest, recent.get(Math.max(0, recent.size() - 2)).number());
+      kept = kept.hideBefore(Math.max(first, kept.visible().oldest()), store);
     }
-    // The latest two stay, so that a revert has one to go back to.
-    long oldest = history.numberAt(now - (long) (keepDays * Catalogue.DAY_MILLIS));
-    List<PublicationInfo> recent = catalogue.publications();
-    return kept.trimBefore(
-        Math.min(oldest, recent.get(Math.max(0, recent.size() - 2)).number()), store);
+    return kept.freeBefore(Math.max(dayAgo, guarded));
   }
 
   private boolean isDue(Catalogue catalogue, Watched own) {

@@ -75,7 +75,8 @@ public final class Publications implements Editions {
           new Known(
               version,
               StoredCatalogue.of(dataset, queries.query(StoredCatalogue.query(dataset)))
-                  .catalogue());
+                  .catalogue()
+                  .visible());
       catalogues.put(dataset, known);
     }
     return known.catalogue();

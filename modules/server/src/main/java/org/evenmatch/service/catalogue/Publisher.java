@@ -98,8 +98,12 @@ public final class Publisher {
         PublishedEntities.open(store, next.editions().getFirst()).imported());
   }
 
+  private boolean isFollowed(String dataset) {
+    return !cluster.metadata().query(new ListOrders(dataset, null)).orders().isEmpty();
+  }
+
   private void requireNotFollowed(String dataset) {
-    if (!cluster.metadata().query(new ListOrders(dataset, null)).orders().isEmpty()) {
+    if (isFollowed(dataset)) {
       throw BesideOrder.followed(dataset);
     }
   }
@@ -210,7 +214,8 @@ public final class Publisher {
         log.apply(
             new CatalogueLog.Change(dataset, caller, words, null, true),
             catalogue ->
-                preparer.withLastMembers(catalogue.revert(named, seen, clock.millis()), runKeys));
+                preparer.withLastMembers(
+                    catalogue.visible().revert(named, seen, clock.millis()), runKeys));
     runKeys.forEach(runs::discard);
     return published.orElseThrow();
   }
@@ -221,16 +226,20 @@ public final class Publisher {
     Optional<Published> published =
         log.apply(
             new CatalogueLog.Change(dataset, caller, "revert to " + number, null, true),
-            catalogue -> reverts.to(catalogue, number, caller, runKeys));
+            catalogue -> reverts.to(catalogue.visible(), number, caller, runKeys));
     runKeys.forEach(runs::discard);
     return published.orElseThrow();
   }
 
-  /** Forgets the publications before one. */
+  /** Forgets the publications before one. An order's churn guard keeps those that it needs. */
   public void trim(String dataset, long before, Caller caller) {
     log.apply(
         new CatalogueLog.Change(dataset, caller, "trim before " + before, null, false),
-        catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before, store)));
+        catalogue ->
+            new StoredCatalogue.Next(
+                isFollowed(dataset)
+                    ? catalogue.hideBefore(before, store)
+                    : catalogue.visible().trimBefore(before, store)));
   }
 
   /** Forgets all publications and their lasting ids, and the overrides of a dropped data set. */
