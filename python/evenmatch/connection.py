@@ -112,6 +112,10 @@ class Connection:
                 if response.is_success:
                     return response
                 failure = EvenmatchError(response.json())
+                if tries and "position" in params and response.status_code in (403, 404):
+                    # A node gives these before it looks at the key.
+                    message = "an earlier attempt may have taken effect, and its repeat was refused"
+                    raise EvenmatchError({"kind": "not_now", "message": f"{message}: {failure}"})
                 if response.status_code not in (421, 503):
                     raise failure
             except httpx.TransportError as error:

@@ -183,6 +183,21 @@ def test_a_node_that_falls_silent_is_left_before_the_timeout(tmp_path):
                 client.records("silent")
 
 
+@pytest.mark.parametrize(("statuses", "kind"), [([503, 403], "not_now"), ([403], "bad_input")])
+def test_a_refused_repeat_does_not_say_that_nothing_changed(client, monkeypatch, statuses, kind):
+    answers = iter(statuses)
+
+    def answer(_, method, *__):
+        if method == "GET":
+            return httpx.Response(200, json={"position": 1})
+        return httpx.Response(next(answers), json={"kind": "bad_input", "message": "revoked"})
+
+    monkeypatch.setattr("evenmatch.exchange.Exchange.run", answer)
+    with pytest.raises(EvenmatchError, match="revoked") as failure:
+        client.load("revoked", BOOKS)
+    assert failure.value.kind == kind
+
+
 def test_a_cut_dump_holds_what_it_lacks(client):
     client.load("held", {"id": ["1", "2"]}, source="s", replace=True)
     with pytest.warns(UserWarning, match="1 held records"):

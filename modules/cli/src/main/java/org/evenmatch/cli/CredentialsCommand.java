@@ -66,9 +66,9 @@ final class CredentialsCommand {
       name = "add",
       description = {
         "Makes a credential for one source, and prints the path of its connection file.",
-        "It may load, delete and undo only that source, and read what is published."
+        "It may load, delete and undo only that source, and read what is published, in its data sets."
       },
-      footer = "%nExample: evenmatch credentials add --source lib1 --out lib1")
+      footer = "%nExample: evenmatch credentials add --source lib1 --dataset catalog")
   static final class Add implements Callable<Integer> {
     @Option(
         names = "--source",
@@ -76,6 +76,13 @@ final class CredentialsCommand {
         paramLabel = "NAME",
         description = "The source that it may change.")
     private String source;
+
+    @Option(
+        names = "--dataset",
+        paramLabel = "NAME",
+        description =
+            "A data set that it may use. May be repeated. Default: those that have the source now.")
+    private List<String> datasets = new ArrayList<>();
 
     @Option(
         names = "--out",
@@ -116,7 +123,11 @@ final class CredentialsCommand {
       String sha256 = Credentials.load(folder, Role.SOURCE).sha256();
       try (Client client = connection.client()) {
         new ChangeSender(client)
-            .apply(ApiCall.post("credentials").with("source", source).with("sha256", sha256));
+            .apply(
+                ApiCall.post("credentials")
+                    .with("source", source)
+                    .with("sha256", sha256)
+                    .with("dataset", datasets));
       }
       // The listed nodes may all have left the cluster.
       List<String> learned =

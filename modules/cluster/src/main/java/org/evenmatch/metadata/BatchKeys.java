@@ -8,7 +8,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.jspecify.annotations.Nullable;
 
-/** What became of uploads' keys. A refusal binds a key only for the same files and options. */
+/** What became of uploads' keys. */
 public final class BatchKeys {
   /** A client's key has no space in it. */
   private static final String DATED = " at ";
@@ -54,6 +54,12 @@ public final class BatchKeys {
         .rememberFor(source, BATCH, request(upload), receipt, repeated ? null : dateOf(upload));
   }
 
+  /** Throws the key's first refusal if that was another. */
+  public static void refuse(ClusterState state, Upload upload, Refusals.Stored refusal) {
+    Refusals.store(state.requests(), RequestKind.BATCH_REFUSAL, request(upload), refusal, "batch");
+  }
+
+  /** As before format 8, when a refusal bound a key only for the same files and options. */
   public static void refuse(
       ClusterState state, Upload upload, BatchFingerprint fingerprint, String reason) {
     state.requests().remember(REFUSED_BATCH, request(upload, fingerprint), reason);
@@ -61,15 +67,15 @@ public final class BatchKeys {
 
   /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */
   public static void check(ClusterState state, StagedBatch batch) {
+    Refusals.requireNone(
+        state.requests(), RequestKind.BATCH_REFUSAL, request(batch.upload()), "batch");
     if (batch.fingerprint().coversRest()) {
       String refused = request(batch.upload(), batch.fingerprint());
       state.requests().requireNotForgotten(BATCH, request(batch.upload()));
       state.requests().requireNotForgotten(REFUSED_BATCH, refused);
       String reason = state.requests().answer(REFUSED_BATCH, refused);
       if (reason != null) {
-        throw Failure.badInput(
-            "this batch was refused under the same Idempotency-Key, so take a new key; the reason was: "
-                + reason);
+        throw new Refusals.Stored(Failure.Kind.BAD_INPUT, reason).again("batch");
       }
     }
   }

@@ -18,8 +18,25 @@ public final class CredentialTable {
    * One registered certificate.
    *
    * @param sha256 of its DER form, in lower-case hexadecimal
+   * @param datasets those that it may use. Null before format 8, for those that hold its source.
    */
-  public record Entry(String source, String sha256) {}
+  public record Entry(
+      String source,
+      String sha256,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> datasets) {}
+
+  /** Whether a data set holds a source. */
+  public record Holds(String dataset, String source) implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      return !state.datasets().batches(dataset).ownOf(source).isEmpty();
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
 
   /**
    * Reads the entries in the order of their sources. A null fits every entry. A suspended
@@ -63,11 +80,16 @@ public final class CredentialTable {
   /** Each certificate's source, under its SHA-256. */
   @JsonProperty private final TreeMap<String, String> sources = new TreeMap<>();
 
+  /** The data sets of the certificates that name them. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeMap<String, List<String>> datasets = new TreeMap<>();
+
   public List<Entry> find(@Nullable String source, @Nullable String sha256) {
     Map<String, String> some =
         sha256 == null ? sources : sources.subMap(sha256, true, sha256, true);
     return some.entrySet().stream()
-        .map(each -> new Entry(each.getValue(), each.getKey()))
+        .map(each -> new Entry(each.getValue(), each.getKey(), datasets.get(each.getKey())))
         .filter(entry -> source == null || source.equals(entry.source()))
         .sorted(Comparator.comparing(Entry::source))
         .toList();
@@ -86,6 +108,11 @@ public final class CredentialTable {
     return sources.put(sha256, source) == null ? 1 : 0;
   }
 
+  /** Says which data sets a registered certificate may use from now on. */
+  public void allow(String sha256, List<String> names) {
+    datasets.put(sha256, names);
+  }
+
   /** Removes one certificate of a source, or for null all, and returns their number. */
   public int revoke(String source, @Nullable String sha256) {
     List<Entry> found = find(source, sha256);
@@ -94,6 +121,7 @@ public final class CredentialTable {
           "the source " + source + " has no credential" + (sha256 == null ? "" : " " + sha256));
     }
     found.forEach(entry -> sources.remove(entry.sha256()));
+    found.forEach(entry -> datasets.remove(entry.sha256()));
     suspended.retainAll(sources.keySet());
     return found.size();
   }
@@ -107,8 +135,11 @@ public final class CredentialTable {
   public void addAll(CredentialTable backup) {
     backup.sources.forEach(
         (sha256, source) -> {
-          if (sources.putIfAbsent(sha256, source) == null && backup.suspended.contains(sha256)) {
-            suspended.add(sha256);
+          if (sources.putIfAbsent(sha256, source) == null) {
+            datasets.compute(sha256, (_, _) -> backup.datasets.get(sha256));
+            if (backup.suspended.contains(sha256)) {
+              suspended.add(sha256);
+            }
           }
         });
   }

@@ -66,6 +66,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** The same for only those changes that may remove records. */
   @JsonProperty private final ChangeOrder removals = new ChangeOrder();
 
+  /** The same for overrides, by the sources of their records. */
+  @JsonProperty private final ChangeOrder overridden = new ChangeOrder();
+
   /** The open uploads that were overtaken, and wait for their clients to confirm them. */
   @JsonProperty private final TreeMap<String, StagedBatch> staged = new TreeMap<>();
 
@@ -238,7 +241,19 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * have begun after the sequence was at a number. A number that was never reached proves nothing.
    */
   public boolean overtaken(String dataset, @Nullable String source, long position) {
-    return position > sequence || order.of(dataset, source).began() >= position;
+    return position > sequence
+        || order.of(dataset, source).began() >= position
+        || overriddenSince(dataset, source, position);
+  }
+
+  /** The same for only the overrides of its records. */
+  public boolean overriddenSince(String dataset, @Nullable String source, long position) {
+    return overridden.of(dataset, source).began() >= position;
+  }
+
+  /** Notes that the latest change is an override of a source's records, or for null of any. */
+  public void noteOverride(String dataset, @Nullable String source) {
+    overridden.note(dataset, source, new Mark(sequence - 1, sequence));
   }
 
   /** The same for a change that may have removed records. */

@@ -10,7 +10,11 @@ public record RequestKind<T>(String name, Class<T> answerType) {
   public static final RequestKind<BatchReceipt> BATCH =
       new RequestKind<>("batch", BatchReceipt.class);
 
-  /** The reason, under DATASET/KEY, a space and the fingerprint. */
+  /** Under DATASET/KEY. */
+  public static final RequestKind<Refusals.Stored> BATCH_REFUSAL =
+      new RequestKind<>("batch-refusal", Refusals.Stored.class);
+
+  /** Before format 8: the reason, under DATASET/KEY, a space and the fingerprint. */
   public static final RequestKind<String> REFUSED_BATCH =
       new RequestKind<>("refused-batch", String.class);
 
@@ -23,7 +27,11 @@ public record RequestKind<T>(String name, Class<T> answerType) {
   /** Under KEY, also after the job has been dropped. */
   public static final RequestKind<RequestedRun> JOB = new RequestKind<>("job", RequestedRun.class);
 
-  /** The reason, under KEY, a space and the job file's checksum. */
+  /** Under KEY. */
+  public static final RequestKind<Refusals.Stored> JOB_REFUSAL =
+      new RequestKind<>("job-refusal", Refusals.Stored.class);
+
+  /** Before format 8: the reason, under KEY, a space and the job file's checksum. */
   public static final RequestKind<String> REFUSED_JOB =
       new RequestKind<>("refused-job", String.class);
 

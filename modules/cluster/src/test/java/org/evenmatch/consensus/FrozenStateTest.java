@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
@@ -45,7 +46,7 @@ final class FrozenStateTest {
           now.files().locations().forgetHolder(large.peers.getFirst().member().id());
           now.files().release(LargeState.PIN);
           now.datasets().unpin(LargeState.PIN);
-          new RefuseStart("late", 0, "no").apply(now);
+          new RefuseStart("late", 0, "no", Failure.Kind.BAD_INPUT).apply(now);
           new DropDatasetOnce("d", "drop").apply(now);
           return new ReleaseBatches(List.of("u")).apply(now);
         });

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.StoredOriginals;
@@ -59,7 +60,7 @@ public final class LargeState {
     }
     commitJobs(files - state.files().locations().count());
     for (int answer = 0; answer < files / 8; answer++) {
-      new RefuseStart(id(), 0, id().repeat(12)).apply(state);
+      new RefuseStart(id(), 0, id().repeat(12), Failure.Kind.BAD_INPUT).apply(state);
     }
   }
 

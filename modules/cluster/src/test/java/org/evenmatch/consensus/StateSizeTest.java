@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -114,7 +115,10 @@ class StateSizeTest {
       assertThat(Threads.get(session.propose(new BeginUpload(repeat, "s", false))).earlier())
           .isEqualTo(first);
       assertThat(
-              Threads.get(session.propose(new RefuseBatch(repeat, FINGERPRINT, "full"))).receipt())
+              Threads.get(
+                      session.propose(
+                          new RefuseBatch(repeat, null, "full", Failure.Kind.BAD_INPUT)))
+                  .receipt())
           .isEqualTo(first);
 
       assertThat(Threads.get(session.propose(confirm(begin("deletion"), 0, 1))).receipt())
@@ -166,12 +170,12 @@ class StateSizeTest {
           for (int i = 0; i < 50_000; i++) {
             String key = "%0128d".formatted(i);
             Upload upload = new Upload("refused", "d".repeat(64), key, "node");
-            new RefuseBatch(upload, FINGERPRINT, reason).apply(tables);
-            new RefuseStart(key, 0, reason).apply(tables);
+            new RefuseBatch(upload, null, reason, Failure.Kind.BAD_INPUT).apply(tables);
+            new RefuseStart(key, 0, reason, Failure.Kind.BAD_INPUT).apply(tables);
           }
           return true;
         });
-    apply(new RefuseStart("last", 0, reason));
+    apply(new RefuseStart("last", 0, reason, Failure.Kind.BAD_INPUT));
 
     assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
     assertThatThrownBy(() -> state.read(startUnder("0".repeat(128))::apply))
@@ -208,7 +212,8 @@ class StateSizeTest {
   void anOlderLogReplaysWithAllItsAnswers() {
     load();
     for (int i = 0; i < 40; i++) {
-      byte[] refusal = Wire.encode(new RefuseStart("k" + i, 0, "x".repeat(1 << 20)));
+      byte[] refusal =
+          Wire.encode(new RefuseStart("k" + i, 0, "x".repeat(1 << 20), Failure.Kind.BAD_INPUT));
       state.apply(Wire.encode(new LockedState.Entry(5, List.of(refusal), null)), false);
     }
     assertThatThrownBy(() -> state.read(startUnder("k0")::apply)).hasMessageContaining("xxx");
@@ -222,7 +227,7 @@ class StateSizeTest {
   void largerNodesKeepMoreAnswers() {
     apply(new AdmitMember(new Member("a", "a", "a:1", "", 1, 512 << 20)));
     for (int i = 0; i < 40; i++) {
-      apply(new RefuseStart("k" + i, 0, "x".repeat(1 << 20)));
+      apply(new RefuseStart("k" + i, 0, "x".repeat(1 << 20), Failure.Kind.BAD_INPUT));
     }
 
     assertThatThrownBy(() -> state.read(startUnder("k0")::apply)).hasMessageContaining("xxx");
@@ -236,9 +241,10 @@ class StateSizeTest {
             String key = "%0128d".formatted(i);
             String dataset = "d".repeat(64);
             new UndoBatch(dataset, "s".repeat(100), key).apply(tables);
-            new RefuseBatch(new Upload("refused", dataset, key, "node"), FINGERPRINT, "no")
+            new RefuseBatch(
+                    new Upload("refused", dataset, key, "node"), null, "no", Failure.Kind.BAD_INPUT)
                 .apply(tables);
-            new RefuseStart(key, 0, "no").apply(tables);
+            new RefuseStart(key, 0, "no", Failure.Kind.BAD_INPUT).apply(tables);
           }
           return true;
         });

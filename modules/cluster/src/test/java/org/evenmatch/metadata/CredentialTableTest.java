@@ -27,7 +27,7 @@ class CredentialTableTest {
     at(3, revoke);
     at(3, add);
     assertThat(state.credentials().find(null, null))
-        .containsExactly(new CredentialTable.Entry("lib", "bb"));
+        .containsExactly(new CredentialTable.Entry("lib", "bb", null));
     assertThatThrownBy(() -> at(3, new ChangeCredentials("add", "lib", "cc", false)))
         .hasMessageContaining("another change");
   }
@@ -38,7 +38,7 @@ class CredentialTableTest {
     assertThat(at(0, new ChangeCredentials("late", "lib", "aa", false)).encoded()).isNull();
     at(0, new ChangeCredentials("other", "other", "bb", false));
     assertThat(state.credentials().find(null, null))
-        .containsExactly(new CredentialTable.Entry("other", "bb"));
+        .containsExactly(new CredentialTable.Entry("other", "bb", null));
   }
 
   @Test

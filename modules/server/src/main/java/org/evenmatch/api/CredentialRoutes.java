@@ -30,7 +30,7 @@ final class CredentialRoutes {
     return List.of(
         Route.get(PATH, Rights.READERS, this::list).taking("source"),
         Route.post(PATH, Rights.OPERATORS, changes.change(this::add))
-            .taking("source", "sha256", "position"),
+            .taking("source", "sha256", "dataset", "position"),
         Route.delete(PATH, Rights.OPERATORS, changes.change(this::revoke))
             .taking("source", "sha256", "position"));
   }
@@ -58,7 +58,10 @@ final class CredentialRoutes {
       throw Failure.badInput("a certificate's SHA-256 is 64 hexadecimal digits");
     }
     String digits = sha256 == null ? null : sha256.toLowerCase(Locale.ROOT);
-    var change = new ChangeCredentials(caller.key(), source, digits, revokes);
+    List<String> datasets = request.all("dataset").stream().sorted().distinct().toList();
+    datasets.forEach(name -> NameRules.checkBatch(name, null));
+    var change =
+        new ChangeCredentials(caller.key(), source, digits, revokes, revokes ? null : datasets);
     return caller.submit(metadata.get(), ChangeCredentials.SCOPE, source, change).orThrow();
   }
 }

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
@@ -16,6 +18,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.reference.DroppedButPublished;
+import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -32,11 +35,13 @@ final class SourceCaller {
   private final Metadata metadata;
   private final String sha256;
   private final String source;
+  private final @Nullable List<String> datasets;
 
-  private SourceCaller(Cluster cluster, String sha256, String source) {
-    this.metadata = cluster.metadata();
-    this.sha256 = sha256;
-    this.source = source;
+  private SourceCaller(Cluster cluster, CredentialTable.Entry credential) {
+    metadata = cluster.metadata();
+    sha256 = credential.sha256();
+    source = credential.source();
+    datasets = credential.datasets();
   }
 
   /** Null for the roles that the authority has signed. Throws for an unregistered certificate. */
@@ -45,11 +50,9 @@ final class SourceCaller {
     if (sha256 == null) {
       return null;
     }
-    String source = sourceOf(cluster.get().metadata(), sha256);
-    if (source == null) {
-      throw HttpFailure.unregistered();
-    }
-    return new SourceCaller(cluster.get(), sha256, source);
+    return new SourceCaller(
+        cluster.get(),
+        find(cluster.get().metadata(), sha256).orElseThrow(HttpFailure::unregistered));
   }
 
   /**
@@ -60,7 +63,7 @@ final class SourceCaller {
     String sha256 = certificate(request);
     return sha256 == null
         ? null
-        : Objects.requireNonNullElse(sourceOf(cluster.get().metadata(), sha256), "");
+        : find(cluster.get().metadata(), sha256).map(CredentialTable.Entry::source).orElse("");
   }
 
   /** The SHA-256 of a source's certificate, registered or not. Null for the other roles. */
@@ -83,12 +86,41 @@ final class SourceCaller {
     ApiRequest admitted =
         new ApiRequest(withOwnKey(request), untilRevoked(body), running, route, variables, source);
     route.rights().require(admitted, source);
+    if (dataset != null && !mayUse(dataset)) {
+      throw new HttpFailure(
+          403,
+          Failure.badInput(
+              "this credential is not for the data set %s; 'credentials add --dataset' makes one that is"
+                  .formatted(dataset)));
+    }
+    String export = variables.getOrDefault("export", admitted.optional("export"));
+    if (export != null && !mayRead(export)) {
+      throw Failure.notFound("there is no export " + export);
+    }
     // A load is refused too, as it would open the publications again.
     if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
     return admitted;
+  }
+
+  private boolean mayUse(String dataset) {
+    return datasets == null
+        ? metadata.query(new CredentialTable.Holds(dataset, source))
+        : datasets.contains(dataset);
+  }
+
+  /** The route answers for an export that has lapsed. */
+  private boolean mayRead(String export) {
+    try {
+      return mayUse(metadata.query(new GetRun(export)).dataset());
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      return true;
+    }
   }
 
   /** Gives each source keys of its own, so that it neither uses up nor repeats another's. */
@@ -109,9 +141,8 @@ final class SourceCaller {
     };
   }
 
-  private static @Nullable String sourceOf(Metadata metadata, String sha256) {
-    CredentialTable.Entry[] found = metadata.query(new CredentialTable.Find(null, sha256));
-    return found.length == 0 ? null : found[0].source();
+  private static Optional<CredentialTable.Entry> find(Metadata metadata, String sha256) {
+    return Stream.of(metadata.query(new CredentialTable.Find(null, sha256))).findFirst();
   }
 
   /** Otherwise a load could be held open, and finished long after a revocation. */
@@ -132,7 +163,7 @@ final class SourceCaller {
   /** Fails as a broken connection does, so that no reader takes it for a bad record. */
   private void requireRegistered() throws IOException {
     try {
-      if (!source.equals(sourceOf(metadata, sha256))) {
+      if (find(metadata, sha256).filter(entry -> entry.source().equals(source)).isEmpty()) {
         throw new IOException(HttpFailure.unregistered());
       }
     } catch (Failure unknown) {

@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
                 stages,
                 runs,
                 datasets,
-                new Overrides(cluster.metadata(), store, publications::membersWith),
+                new Overrides(cluster, store, publications::membersWith),
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),

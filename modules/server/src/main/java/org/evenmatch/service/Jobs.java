@@ -309,8 +309,7 @@ public final class Jobs {
         throw failure;
       }
 
-      RequestedRun run =
-          cluster.metadata().submit(RefuseStart.of(key, input, Refusals.reason(failure)));
+      RequestedRun run = cluster.metadata().submit(RefuseStart.of(key, failure));
       if (run.id() == null) {
         throw failure;
       }

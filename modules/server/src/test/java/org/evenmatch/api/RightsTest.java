@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,27 @@ class RightsTest extends RouteFixture {
                 .toList());
   }
 
+  @Test
+  void aLibraryIsAdmittedToNoRouteOfAnotherDataSet() throws Exception {
+    FakeCluster fake = own(new FakeCluster(0));
+    Cluster node = fake.add("a");
+    members = () -> node;
+    List<Route> routes = realRoutes(node);
+    address = serve(routes.stream().map(each -> each.answeredBy(_ -> 1)).toArray(Route[]::new));
+    Credentials holder = registered(fake);
+    HttpClient library = http(holder);
+
+    for (List<String> datasets : Arrays.asList(List.of("catalog"), null)) {
+      fake.submit(new ChangeCredentials("revoke" + datasets, "own", null, true)).orThrow();
+      fake.submit(new ChangeCredentials("add" + datasets, "own", holder.sha256(), false, datasets))
+          .orThrow();
+      for (Route route :
+          routes.stream().filter(each -> each.template().contains("{dataset}")).toList()) {
+        assertThat(admits(library, route, "own", "")).as(route.template()).isFalse();
+      }
+    }
+  }
+
   private String libraryRights(HttpClient library, Route route) throws Exception {
     if (admits(library, route, "other", "records-1")) {
       return " library";
@@ -86,7 +108,8 @@ class RightsTest extends RouteFixture {
     Credentials library =
         Credentials.load(
             Credentials.authority(credentials), Role.SOURCE.certificate(own), Role.SOURCE.key(own));
-    fake.submit(new ChangeCredentials("key", "own", library.sha256(), false)).orThrow();
+    fake.submit(new ChangeCredentials("key", "own", library.sha256(), false, List.of("x")))
+        .orThrow();
     return library;
   }
 

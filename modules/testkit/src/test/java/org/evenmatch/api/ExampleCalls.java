@@ -147,7 +147,9 @@ final class ExampleCalls {
       return call.with("source", "lib");
     }
     if (path.endsWith("/credentials") && !operation.method().equals("GET")) {
-      return call.with("source", "lib").with("sha256", "0".repeat(64));
+      return call.with("source", "lib")
+          .with("sha256", "0".repeat(64))
+          .with("dataset", operation.method().equals("POST") ? "d" : null);
     }
     if (path.endsWith("/overrides") && operation.method().equals("POST")) {
       String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";

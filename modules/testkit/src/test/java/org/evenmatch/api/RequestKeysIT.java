@@ -43,7 +43,9 @@ class RequestKeysIT {
 
   /** The first request has these, as far as its route takes them. */
   private static final Map<String, String> FIRST =
-      query("source=s&file=a.csv&replace=true&before=1&publication=1&sha256=" + "a".repeat(64));
+      query(
+          "source=s&file=a.csv&replace=true&before=1&publication=1&dataset=d&sha256="
+              + "a".repeat(64));
 
   /** Each makes another request of it. */
   private static final Map<String, String> OTHER =
@@ -52,7 +54,7 @@ class RequestKeysIT {
               + "&oai_prefix=x&partitions=text&replace=false&max_shrink=11&whole=true"
               + "&allow_lost_fields=true&prefixed_ids=true&later_wins=true&full=true&max_churn=6"
               + "&suppressed=942$n=1&unfinished=true&pad=9&after=0&mark=a=b"
-              + "&ids=x&to=1&keep=3&renamed=true&publication=2&before=2&sha256="
+              + "&dataset=e&ids=x&to=1&keep=3&renamed=true&publication=2&before=2&sha256="
               + "b".repeat(64));
 
   /** Defaults, other spellings, and what may differ between attempts. */

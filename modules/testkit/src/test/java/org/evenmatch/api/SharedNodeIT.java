@@ -46,7 +46,13 @@ class SharedNodeIT {
     cluster.run("load", "books", "a.csv", "--source=other").ok();
     cluster.run("publish", cluster.run("run", "job.yaml").ok().strip()).ok();
     library =
-        folder.resolve(cluster.run("credentials", "add", "--source=lib").ok().strip()).toString();
+        folder
+            .resolve(
+                cluster
+                    .run("credentials", "add", "--source=lib", "--dataset=books", "--dataset=turns")
+                    .ok()
+                    .strip())
+            .toString();
   }
 
   @AfterAll
@@ -70,7 +76,11 @@ class SharedNodeIT {
 
   @Test
   void aLibrarysCertificatesShareItsOneTurnToLoad() throws IOException {
-    String second = cluster.run("credentials", "add", "--source=lib", "--out=second").ok().strip();
+    String second =
+        cluster
+            .run("credentials", "add", "--source=lib", "--dataset=later", "--out=second")
+            .ok()
+            .strip();
     String load = "POST /v1/datasets/turns/batches?source=lib&file=a.csv";
     try (Socket stalled =
         send(
@@ -132,7 +142,10 @@ class SharedNodeIT {
   @Test
   void aLibraryOfAnotherClusterIsSentOn() throws IOException {
     String stranger =
-        folder.resolve(cluster.run("credentials", "add", "--source=far").ok().strip()).toString();
+        folder
+            .resolve(
+                cluster.run("credentials", "add", "--source=far", "--dataset=books").ok().strip())
+            .toString();
     cluster.run("credentials", "revoke", "--source=far").ok();
 
     assertThat(answer(stranger, "GET /v1/position", "Evenmatch-Cluster: another\r\n"))

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
@@ -45,7 +46,7 @@ class SourceCredentialsIT {
   @BeforeAll
   static void start() {
     cluster = TestCluster.start(folder, 3);
-    file = add("lib");
+    file = add("lib", "1", "books", "rare", "keys", "waiting");
     client = cluster.connect("cluster.yaml");
     library = cluster.connect(file);
   }
@@ -137,6 +138,39 @@ class SourceCredentialsIT {
   }
 
   @Test
+  void aLibraryUsesOnlyTheDataSetsOfItsCredential() throws IOException {
+    new ChangeSender(client).apply(load("staff", "office", "1"));
+    Files.writeString(
+        folder.resolve("staff.yaml"),
+        "{dataset: staff, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 5}]}]}");
+    cluster.run("publish", cluster.run("run", "staff.yaml").ok().strip()).ok();
+    ApiCall table = ApiCall.get("datasets", "staff", "published");
+    String export =
+        client
+            .json(ApiCall.get("datasets", "staff", "published", "parts").with("reader", "r"))
+            .get("export")
+            .asString();
+
+    assertThat(answer(library, table)).contains("not for the data set staff");
+    assertThat(answer(library, load("staff", "lib", "1"))).contains("not for the data set staff");
+    assertThat(
+            answer(
+                library,
+                ApiCall.get("datasets", "books", "published")
+                    .with("export", export)
+                    .with("publication", 1)))
+        .contains("there is no export");
+    assertThat(cluster.run("credentials", "add", "--source=new").err()).contains("--dataset");
+
+    try (Client office = cluster.connect(add("office"))) {
+      assertThat(answer(office, table)).contains("office:1");
+      assertThat(answer(office, load("books", "office", "1"))).contains("not for the data set");
+    } finally {
+      cluster.run("credentials", "revoke", "--source=office").ok();
+    }
+  }
+
+  @Test
   void eachSourceHasKeysOfItsOwn() {
     ApiCall own = load("keys", "lib", "1").withKey("night-1");
     JsonNode first = new ChangeSender(library).apply(own);
@@ -155,7 +189,7 @@ class SourceCredentialsIT {
 
   @Test
   void revocationEndsARunningLoadAndHoldsOnOpenConnections() throws Exception {
-    String leaked = add("gone");
+    String leaked = add("gone", "late");
     assertThat(cluster.run("credentials", "list").ok()).matches("\\w{64}  gone\n\\w{64}  lib\n");
     // Client would notice the revocation by itself, and give the load up.
     ConnectionFile keys = ConnectionFile.read(Path.of(leaked));
@@ -186,10 +220,13 @@ class SourceCredentialsIT {
         .hasMessageContaining("no data set");
   }
 
-  private static String add(String source) {
-    return folder
-        .resolve(cluster.run("credentials", "add", "--source", source).ok().strip())
-        .toString();
+  private static String add(String source, String... datasets) {
+    String[] command =
+        Stream.concat(
+                Stream.of("credentials", "add", "--source", source),
+                Stream.of(datasets).map(name -> "--dataset=" + name))
+            .toArray(String[]::new);
+    return folder.resolve(cluster.run(command).ok().strip()).toString();
   }
 
   /** Has a load overtaken, and returns the call that confirms it. */

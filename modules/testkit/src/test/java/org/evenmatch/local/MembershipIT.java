@@ -143,7 +143,13 @@ final class MembershipIT {
       assertThat(TestCluster.names(status.json(), "leader")).hasSize(1);
       String library =
           cluster
-              .run("credentials", "add", "--source=lib", "--cluster", only.toString())
+              .run(
+                  "credentials",
+                  "add",
+                  "--source=lib",
+                  "--dataset=books",
+                  "--cluster",
+                  only.toString())
               .ok()
               .strip();
       assertThat(ConnectionFile.read(scratch.resolve(library)).addresses())

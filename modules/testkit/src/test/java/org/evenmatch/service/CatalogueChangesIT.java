@@ -335,7 +335,7 @@ class CatalogueChangesIT {
   void aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries() throws IOException {
     load("a", BOOKS);
     ok("publish", run(1));
-    String library = ok("credentials", "add", "--source", "b");
+    String library = ok("credentials", "add", "--source", "b", "--dataset", dataset);
     assertThat(ok("merged", dataset, "--cluster", library)).contains("dune");
 
     TestCluster.Result drop = cluster.run("drop", "dataset", dataset);

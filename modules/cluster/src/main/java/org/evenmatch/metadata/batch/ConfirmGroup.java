@@ -44,6 +44,7 @@ public record ConfirmGroup(
       Source source = new Source(load.staged().upload().dataset(), load.staged().batch().source());
       if (!stopped.contains(source)
           && !table.changedSince(source.dataset(), source.name(), countedAt)
+          && !table.overriddenSince(source.dataset(), source.name(), countedAt)
           && mayBeAdded(state, load.staged())) {
         due.add(load);
       } else {

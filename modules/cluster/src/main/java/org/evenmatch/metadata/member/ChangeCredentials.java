@@ -1,5 +1,7 @@
 package org.evenmatch.metadata.member;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.ClusterState;
@@ -14,8 +16,15 @@ import org.jspecify.annotations.Nullable;
  * after a revocation that found nothing.
  *
  * @param sha256 null to revoke all of the source's certificates
+ * @param datasets those that the certificate may use, or none for those that hold its source now;
+ *     null for a revocation, and before format 8
  */
-public record ChangeCredentials(String key, String source, @Nullable String sha256, boolean revokes)
+public record ChangeCredentials(
+    String key,
+    String source,
+    @Nullable String sha256,
+    boolean revokes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> datasets)
     implements KeyedCommand<ChangeCredentials.Answer> {
   /** Under KEY. */
   private static final RequestKind<Answer> KIND = new RequestKind<>("credential", Answer.class);
@@ -37,23 +46,47 @@ public record ChangeCredentials(String key, String source, @Nullable String sha2
     }
   }
 
+  public ChangeCredentials(String key, String source, @Nullable String sha256, boolean revokes) {
+    this(key, source, sha256, revokes, null);
+  }
+
   @Override
   public Answer apply(ClusterState state) {
     Answer answer = earlier(state);
     if (answer == null) {
       state.datasets().advance(SCOPE, source, state.datasets().sequence(), false);
-      answer = change(state.credentials());
+      answer = change(state);
       state.requests().remember(KIND, key, answer);
     }
     return answer;
   }
 
-  private Answer change(CredentialTable table) {
+  private int add(ClusterState state, String certificate) {
+    List<String> allowed = datasets;
+    if (allowed != null && allowed.isEmpty()) {
+      allowed =
+          state.datasets().names().stream()
+              .filter(name -> new CredentialTable.Holds(name, source).read(state))
+              .toList();
+      if (allowed.isEmpty()) {
+        throw Failure.badInput(
+            "no data set has the source %s yet, so name the ones that its credential may use with --dataset"
+                .formatted(source));
+      }
+    }
+    int count = state.credentials().add(source, certificate);
+    if (allowed != null) {
+      state.credentials().allow(certificate, allowed);
+    }
+    return count;
+  }
+
+  private Answer change(ClusterState state) {
     try {
       int count =
           revokes
-              ? table.revoke(source, sha256)
-              : table.add(source, Objects.requireNonNull(sha256));
+              ? state.credentials().revoke(source, sha256)
+              : add(state, Objects.requireNonNull(sha256));
       return new Answer(request(), count, null, "");
     } catch (Failure refusal) {
       return new Answer(request(), 0, refusal.kind(), refusal.getMessage());
@@ -79,7 +112,11 @@ public record ChangeCredentials(String key, String source, @Nullable String sha2
   }
 
   private String request() {
-    return (revokes ? "revoke " : "add ") + sha256 + " " + source;
+    return (revokes ? "revoke " : "add ")
+        + sha256
+        + " "
+        + source
+        + (datasets == null || datasets.isEmpty() ? "" : "\t" + datasets);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +22,6 @@ import org.evenmatch.dataset.write.FirstIds;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BatchCommitter;
-import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -104,18 +104,32 @@ final class BatchConfirmer {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
       }
-      return refuse(staged, failure).orElseThrow(() -> failure);
+      return refuse(staged.upload(), failure).orElseThrow(() -> failure);
     }
   }
 
-  /** Makes a refusal final, or returns the receipt of an attempt that has saved the batch. */
-  private Optional<BatchReceipt> refuse(StagedBatch staged, Failure failure) {
-    return refuse(staged.upload(), staged.fingerprint(), failure);
+  /** Makes the refusal of an input final, unless another attempt has saved the same input. */
+  BatchReceipt settle(
+      Upload upload, BatchRequest.Refused refused, WatchedFiles files, boolean wantsRejects)
+      throws IOException {
+    if (files.isBroken()) {
+      throw refused.failure;
+    }
+    BatchReceipt saved = refuse(upload, refused.failure).orElseThrow(() -> refused.failure);
+    Fingerprint sent = refused.fingerprint;
+    sent.addRest(files);
+    BatchReceipt same = Fingerprint.check(saved, sent.value(), sent.digest());
+    if (wantsRejects && same.rejected() > 0) {
+      throw Failure.notNow(
+          "batch %d is saved, but this node cannot list its rejects again: %s"
+              .formatted(same.batch(), refused.failure.getMessage()));
+    }
+    return same;
   }
 
-  Optional<BatchReceipt> refuse(Upload upload, BatchFingerprint fingerprint, Failure failure) {
-    RefuseBatch refusal = new RefuseBatch(upload, fingerprint, Refusals.reason(failure));
-    return Optional.ofNullable(metadata.submit(refusal).receipt());
+  /** Makes a refusal final, or returns the receipt of an attempt that has saved the batch. */
+  Optional<BatchReceipt> refuse(Upload upload, Failure failure) {
+    return Optional.ofNullable(metadata.submit(RefuseBatch.of(upload, failure)).receipt());
   }
 
   private BatchReceipt countAndConfirm(
@@ -227,10 +241,17 @@ final class BatchConfirmer {
             REFUSALS_AT_ONCE,
             each -> {
               String source = Objects.requireNonNull(each.batch().source());
-              refuse(each, failure)
-                  .ifPresentOrElse(
-                      receipt -> receipts.put(source, receipt),
-                      () -> refusals.put(source, failure.getMessage()));
+              try {
+                refuse(each.upload(), failure)
+                    .ifPresentOrElse(
+                        receipt -> receipts.put(source, receipt),
+                        () -> refusals.put(source, failure.getMessage()));
+              } catch (Failure earlier) {
+                if (!Refusals.isRefusal(earlier)) {
+                  throw earlier;
+                }
+                refusals.put(source, earlier.getMessage());
+              }
               return source;
             });
       }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
@@ -53,7 +52,10 @@ record BatchRequest(
     @Nullable Iterator<Datasets.File> renamed,
     Input input,
     ProgressTable.@Nullable Step step) {
-  /** A refusal that the stored records may have caused, so that a repeat might not meet it. */
+  /**
+   * A refusal of the input. It may rest on the stored records or on this node's memory, so another
+   * attempt may not meet it. The fingerprint has what was read until then.
+   */
   static final class Refused extends RuntimeException {
     final Failure failure;
     final transient Fingerprint fingerprint;
@@ -64,8 +66,8 @@ record BatchRequest(
       this.fingerprint = fingerprint;
     }
 
-    static boolean covers(Failure failure, LoadSink sink) {
-      return failure.kind() == Failure.Kind.BAD_INPUT && sink.storedTitles() != null;
+    static RuntimeException of(Failure failure, Fingerprint fingerprint) {
+      return failure.kind() == Failure.Kind.BAD_INPUT ? new Refused(failure, fingerprint) : failure;
     }
   }
 
@@ -94,17 +96,7 @@ record BatchRequest(
             Datasets.File file = files.next();
             sink.open(file.name());
             InputStream bytes = fingerprint.adding(file);
-            try {
-              RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
-            } catch (Failure failure) {
-              if (Refused.covers(failure, sink)) {
-                bytes.transferTo(OutputStream.nullOutputStream());
-                while (files.hasNext()) {
-                  fingerprint.adding(files.next()).transferTo(OutputStream.nullOutputStream());
-                }
-              }
-              throw failure;
-            }
+            RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
           }
         };
     return new BatchRequest(asked, options, replacement, null, rejects, null, input, null);
@@ -137,6 +129,8 @@ record BatchRequest(
     var _ = readTable(fingerprint, (_, length) -> new FileRef("", length, List.of()));
     try (LoadSink sink = new LoadSink(_ -> {}, null, rejects, null, titles, budget, scratch)) {
       input.read(sink, fingerprint);
+    } catch (Failure failure) {
+      throw Refused.of(failure, fingerprint);
     }
     return fingerprint;
   }
@@ -150,11 +144,13 @@ record BatchRequest(
     }
     Datasets.File file = renamed.next();
     InputStream bytes = fingerprint.addingTable(file);
-    Renaming table =
-        RenamingTables.read(
-            file.name(), CloseShieldInputStream.wrap(bytes), options.source(), sink);
-    bytes.transferTo(OutputStream.nullOutputStream());
-    return table;
+    try {
+      Renaming table = RenamingTables.read(file.name(), bytes, options.source(), sink);
+      bytes.transferTo(OutputStream.nullOutputStream());
+      return table;
+    } catch (Failure failure) {
+      throw Refused.of(failure, fingerprint);
+    }
   }
 
   /** Reads the input into a batch. */
@@ -201,7 +197,7 @@ record BatchRequest(
                 .formatted(sink.rejected(), options.source()));
       }
     } catch (Failure failure) {
-      throw Refused.covers(failure, sink) ? new Refused(failure, fingerprint) : failure;
+      throw Refused.of(failure, fingerprint);
     }
     return new StagedBatch(
         upload,

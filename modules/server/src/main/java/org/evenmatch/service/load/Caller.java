@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import java.util.List;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.BatchKeys;
 import org.evenmatch.metadata.Command;
@@ -60,12 +61,21 @@ public record Caller(
   /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */
   public <R> R submit(
       Metadata metadata, String dataset, @Nullable String source, KeyedCommand<R> keyed) {
+    return submit(metadata, dataset, source, keyed, null);
+  }
+
+  <R> R submit(
+      Metadata metadata,
+      String dataset,
+      @Nullable String source,
+      KeyedCommand<R> keyed,
+      @Nullable List<String> named) {
     Command<R> change = new UnlessKeyUsed<>(keyed);
     if (position == null) {
       return metadata.submit(change);
     }
     UnlessOvertaken.Answer answer =
-        metadata.submit(new UnlessOvertaken(dataset, source, position, change));
+        metadata.submit(new UnlessOvertaken(dataset, source, position, change, named));
     byte[] encoded = answer.encoded();
     if (encoded == null) {
       throw new Overtaken(answer.position(), null);

@@ -411,13 +411,19 @@ public final class Datasets {
       return receipt;
     }
     try (UploadMeter meter = share.meter(dataset, caller, source)) {
-      BatchRequest alone = request.apply(meter.reading(input.files()), rejects);
-      return storeAlone(dataset, caller, key, meter, alone.taking(caller.step()));
+      WatchedFiles files = new WatchedFiles(meter.reading(input.files()));
+      BatchRequest alone = request.apply(files, rejects).taking(caller.step());
+      return storeAlone(dataset, caller, key, meter, files, alone);
     }
   }
 
   private BatchReceipt storeAlone(
-      String dataset, Caller caller, String key, UploadMeter meter, BatchRequest request)
+      String dataset,
+      Caller caller,
+      String key,
+      UploadMeter meter,
+      WatchedFiles files,
+      BatchRequest request)
       throws IOException {
     return uploads.run(
         dataset,
@@ -427,21 +433,16 @@ public final class Datasets {
         (upload, begun) -> {
           BatchReceipt earlier = begun.earlier();
           meter.begin(earlier != null ? UploadMeter.Kind.REPEAT : request.kind());
-          if (earlier != null) {
-            // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(earlier.storedTitles(), budget, scratch);
-            return Fingerprint.check(earlier, again.value(), again.digest());
-          }
           StagedBatch staged;
           try {
+            if (earlier != null) {
+              // The client may have lost the rejects along with the first answer.
+              Fingerprint again = request.readAgain(earlier.storedTitles(), budget, scratch);
+              return Fingerprint.check(earlier, again.value(), again.digest());
+            }
             staged = stager.write(request, upload, begun.before().sourceExists(), meter);
           } catch (BatchRequest.Refused refused) {
-            Fingerprint sent = refused.fingerprint;
-            BatchReceipt saved =
-                confirmer
-                    .refuse(upload, sent.value(), refused.failure)
-                    .orElseThrow(() -> refused.failure);
-            return Fingerprint.check(saved, sent.value(), sent.digest());
+            return confirmer.settle(upload, refused, files, request.rejects() != null);
           }
           meter.end();
           BatchReceipt receipt =

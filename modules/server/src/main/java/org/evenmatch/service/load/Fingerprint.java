@@ -1,18 +1,22 @@
 package org.evenmatch.service.load;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.format.ReadOptions;
@@ -43,6 +47,7 @@ final class Fingerprint {
   private CRC32C file = new CRC32C();
   private long earlierFiles;
   private @Nullable CRC32C tableBytes;
+  private InputStream open = InputStream.nullInputStream();
 
   Fingerprint(RequestFingerprint request, ReadOptions options, @Nullable Replacement replacement) {
     String settings = (replacement != null) + " " + new TreeMap<>(options.toParameters());
@@ -60,8 +65,7 @@ final class Fingerprint {
     add(rest, " " + content.getValue() + " " + next.name().length() + " " + next.name());
     earlierFiles = ofBytes();
     file = new CRC32C();
-    return new CheckedInputStream(
-        new CheckedInputStream(new DigestInputStream(next.bytes(), sha256), content), file);
+    return opened(next, file);
   }
 
   /** Adds a table of renamed records, which is not among the files of {@link #ofBytes}. */
@@ -69,8 +73,22 @@ final class Fingerprint {
     add(content, " renamed ");
     addToDigest(" renamed ");
     tableBytes = new CRC32C();
-    return new CheckedInputStream(
-        new CheckedInputStream(new DigestInputStream(table.bytes(), sha256), content), tableBytes);
+    return opened(table, tableBytes);
+  }
+
+  private InputStream opened(Datasets.File next, CRC32C own) {
+    open =
+        new CheckedInputStream(
+            new CheckedInputStream(new DigestInputStream(next.bytes(), sha256), content), own);
+    return CloseShieldInputStream.wrap(open);
+  }
+
+  /** Adds what a reader has left of the latest file, and all further ones. */
+  void addRest(Iterator<Datasets.File> files) throws IOException {
+    open.transferTo(OutputStream.nullOutputStream());
+    while (files.hasNext()) {
+      adding(files.next()).transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   /** A checksum of the files' bytes alone, which is the same in any order of files. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.IdRange;
@@ -23,16 +24,20 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.io.OverrideTables;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.OverrideRoom;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.batch.ChangeOverrides;
 import org.evenmatch.metadata.batch.CurrentBatches;
 import org.evenmatch.metadata.batch.ListOverrides;
+import org.evenmatch.metadata.batch.UnlessOvertaken;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, forgets and lists the overrides of data sets. Each change is applied once for its key. */
 public final class Overrides {
+  /** An override of more sources counts as a change of the whole data set. */
+  private static final int MOST_SOURCES = 16;
 
   /** What a request asks for. */
   public enum Action {
@@ -81,12 +86,14 @@ public final class Overrides {
   }
 
   private final Published published;
+  private final Cluster cluster;
   private final Metadata metadata;
   private final FileSource files;
 
-  public Overrides(Metadata metadata, FileSource files, Published published) {
+  public Overrides(Cluster cluster, FileSource files, Published published) {
+    this.cluster = cluster;
     this.published = published;
-    this.metadata = metadata;
+    metadata = cluster.metadata();
     this.files = files;
   }
 
@@ -135,7 +142,8 @@ public final class Overrides {
             request.action() == Action.SPLIT,
             null);
     return new Receipt(
-        dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
+        dataset,
+        submit(caller, change, decision == null ? ids.stream() : decision.ids()).orThrow());
   }
 
   /** Adds the rows of a table in one log entry. Their records need not be live. */
@@ -161,10 +169,40 @@ public final class Overrides {
     ChangeOverrides change =
         new ChangeOverrides(
             dataset, caller.key(), fingerprint, null, List.of(), null, null, null, null, rows);
-    ChangeOverrides.Answer answer =
-        caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change);
+    ChangeOverrides.Answer answer = submit(caller, change, rows.stream().flatMap(Decision::ids));
     int removed = answer.orThrow();
     return new TableReceipt(dataset, rows.size(), Objects.requireNonNull(answer.added()), removed);
+  }
+
+  /** One that is overtaken gets a turn, so that steady loads cannot keep its repeats out. */
+  private ChangeOverrides.Answer submit(Caller caller, ChangeOverrides change, Stream<String> ids) {
+    List<String> sources =
+        ids.map(id -> id.substring(0, Math.max(0, id.indexOf(':'))))
+            .distinct()
+            .limit(MOST_SOURCES + 1L)
+            .toList();
+    List<String> named =
+        sources.size() > MOST_SOURCES || sources.contains("") ? List.of() : sources;
+    List<UploadTurn> turns =
+        UnlessOvertaken.eachOf(named).stream()
+            .map(
+                source ->
+                    new UploadTurn(
+                        cluster,
+                        new ChangeTurns.Change(
+                            "override %s/%s/%s".formatted(change.dataset(), source, change.key()),
+                            change.dataset(),
+                            source)))
+            .toList();
+    try {
+      ChangeOverrides.Answer answer =
+          caller.submit(metadata, change.dataset(), ChangeOverrides.SOURCE, change, named);
+      turns.forEach(UploadTurn::end);
+      return answer;
+    } catch (Overtaken later) {
+      turns.forEach(turn -> turn.keepFrom(later.position()));
+      throw later;
+    }
   }
 
   private static void requireShort(String id) {

@@ -35,10 +35,15 @@ final class UploadTurn implements AutoCloseable {
   private boolean renewing;
 
   UploadTurn(Cluster cluster, StagedBatch staged) {
-    this.cluster = cluster;
-    change =
+    this(
+        cluster,
         new ChangeTurns.Change(
-            staged.upload().id(), staged.upload().dataset(), staged.batch().source());
+            staged.upload().id(), staged.upload().dataset(), staged.batch().source()));
+  }
+
+  UploadTurn(Cluster cluster, ChangeTurns.Change change) {
+    this.cluster = cluster;
+    this.change = change;
   }
 
   /**
@@ -68,6 +73,11 @@ final class UploadTurn implements AutoCloseable {
     var _ = ask(position, false);
   }
 
+  /** Ends the turn, even if another node has asked for it. */
+  void end() {
+    var _ = ask(null, true);
+  }
+
   private void renew() {
     while (!Threads.await(closed, ChangeTurns.LEASE.dividedBy(4))) {
       var _ = ask(null, false);
@@ -87,7 +97,7 @@ final class UploadTurn implements AutoCloseable {
   public void close() {
     closed.complete(true);
     if (hasTurn && !keeps) {
-      var _ = ask(null, true);
+      end();
     }
   }
 }

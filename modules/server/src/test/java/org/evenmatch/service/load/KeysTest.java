@@ -2,20 +2,29 @@ package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.service.RequestFingerprint.PLAIN;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.BrokenInputStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.RunFigures;
@@ -33,6 +42,8 @@ import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Jobs;
 import org.junit.jupiter.api.Test;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
 
 /** A key binds its whole request, and all attempts under it get one outcome. */
 class KeysTest extends DatasetsFixture {
@@ -137,7 +148,92 @@ class KeysTest extends DatasetsFixture {
                 .receipts())
         .isEmpty();
     assertThat(current()).hasSize(51);
-    assertThat(replace("dump.0", 20, "a.csv", rows(0, 50)).held()).isOne();
+    assertThat(replace("new", 20, "a.csv", rows(0, 50)).held()).isOne();
+  }
+
+  @Test
+  void aRefusedKeyTakesNoOtherFileOrLimitAndKeepsItsFirstReason() throws IOException {
+    load("s", false, rows(0, 100));
+    String first = catchThrowable(() -> replace("k", 10, "a.csv", rows(0, 50))).getMessage();
+    assertThatThrownBy(() -> replace("k", 10, "a.csv", rows(0, 50))).hasMessage(first);
+    load("s", false, rows(100, 130));
+
+    assertThatThrownBy(() -> replace("k", 10, "a.csv", rows(0, 50))).hasMessageEndingWith(first);
+    assertThatThrownBy(() -> replace("k", 100, "a.csv", rows(0, 50))).hasMessageEndingWith(first);
+    assertThatThrownBy(() -> replace("k", 10, "b.csv", rows(0, 129))).hasMessageEndingWith(first);
+    assertThat(current()).hasSize(130);
+  }
+
+  @Test
+  void anUnreadableFileUsesUpItsKeyAndABrokenConnectionDoesNot() throws IOException {
+    assertThatThrownBy(() -> replace("bad", 10, "a.csv", "1,a,b\n")).isInstanceOf(Failure.class);
+    assertThatThrownBy(() -> replace("bad", 10, "a.csv", "1,a\n"))
+        .hasMessageContaining("take a new key");
+
+    byte[] packed = xz(1 << 16);
+    InputStream cut =
+        new SequenceInputStream(
+            new ByteArrayInputStream(packed, 0, packed.length / 2),
+            new BrokenInputStream(new EOFException()));
+    assertThat(catchThrowable(() -> loadXz(datasets, cut))).isNotNull();
+    assertThat(loadXz(datasets, new ByteArrayInputStream(packed)).added()).isEqualTo(100);
+  }
+
+  @Test
+  void aRefusedKeyStartsNoOtherJobFile() throws IOException {
+    load("s", false, "1,a\n");
+    Cluster node = cluster.add("e");
+    RunClient runs = new RunClient(node);
+    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
+    String first = catchThrowable(() -> jobs.submit("k", PLAIN, "garbage", false)).getMessage();
+
+    assertThatThrownBy(() -> jobs.submit("k", PLAIN, JOB, false)).hasMessageEndingWith(first);
+    assertThat(runs.list()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCannotReadASavedFileStillGivesItsReceipt() throws IOException {
+    BatchReceipt saved = loadXz(datasets, new ByteArrayInputStream(xz(1 << 16)));
+    Upload upload = new Upload("late", "d", "xz", "a");
+    BatchConfirmer confirmer = new BatchConfirmer(cluster.add("e"), null, null, refs -> refs, null);
+
+    for (boolean same : List.of(true, false)) {
+      WatchedFiles input =
+          new WatchedFiles(
+              List.of(
+                      new Datasets.File(
+                          "a.csv.xz", new ByteArrayInputStream(xz(same ? 1 << 16 : 1 << 17))))
+                  .iterator());
+      Fingerprint begun = new Fingerprint(PLAIN, SOURCE, null);
+      assertThat(begun.adding(input.next()).readNBytes(20)).hasSize(20);
+      var refused = new BatchRequest.Refused(Failure.badInput("over this node's limit"), begun);
+      if (same) {
+        assertThat(confirmer.settle(upload, refused, input, true)).isEqualTo(saved);
+      } else {
+        assertThatThrownBy(() -> confirmer.settle(upload, refused, input, true))
+            .hasMessageContaining("other files");
+      }
+    }
+  }
+
+  private static BatchReceipt loadXz(Datasets node, InputStream bytes) throws IOException {
+    return node.load(
+        "d",
+        caller("xz"),
+        SOURCE,
+        null,
+        List.of(new Datasets.File("a.csv.xz", bytes)).iterator(),
+        null);
+  }
+
+  private static byte[] xz(int dictionary) throws IOException {
+    LZMA2Options options = new LZMA2Options(0);
+    options.setDictSize(dictionary);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new XZOutputStream(packed, options)) {
+      out.write(("id,v\n" + rows(0, 100)).getBytes(StandardCharsets.UTF_8));
+    }
+    return packed.toByteArray();
   }
 
   @Test
@@ -173,7 +269,7 @@ class KeysTest extends DatasetsFixture {
         state -> {
           for (int i = 0; i < 50_000; i++) {
             Upload other = new Upload("refused", "other", "k" + i, "a");
-            new RefuseBatch(other, BatchFingerprint.of(0, 0), "refused").apply(state);
+            new RefuseBatch(other, null, "refused", Failure.Kind.BAD_INPUT).apply(state);
           }
           return true;
         });

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.evenmatch.base.Failure;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
@@ -156,7 +157,7 @@ class LateChangesTest extends DatasetsFixture {
         .hasMessageContaining("data set");
     load(null, false, "1,a\n");
     for (int i = 0; i < 50_000; i++) {
-      cluster.read(new RefuseStart("other" + i, 0, "no")::apply);
+      cluster.read(new RefuseStart("other" + i, 0, "no", Failure.Kind.BAD_INPUT)::apply);
     }
     cluster.setLeader("c");
 

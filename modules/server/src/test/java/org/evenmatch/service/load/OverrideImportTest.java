@@ -29,7 +29,9 @@ class OverrideImportTest extends DatasetsFixture {
 
   @BeforeEach
   void loadRecords() throws IOException {
-    overrides = new Overrides(cluster.add("o").metadata(), files, (_, _, _, _) -> List.of());
+    overrides =
+        new Overrides(
+            cluster.add("o", "o:1", network.node("o:1")), files, (_, _, _, _) -> List.of());
     load("x", false, "0,v\n");
   }
 

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.batch.ChangeOverrides;
@@ -37,7 +38,7 @@ class OverridesTest extends DatasetsFixture {
   void loadRecords() throws IOException {
     overrides =
         new Overrides(
-            cluster.add("o").metadata(),
+            cluster.add("o", "o:1", network.node("o:1")),
             files,
             (_, _, _, _) -> List.of("x:0", "x:1", "x:2", "x:3"));
     load("x", false, "0,v\n1,v\n2,v\n3,v\n4,v\n5,v\n");
@@ -204,9 +205,33 @@ class OverridesTest extends DatasetsFixture {
   }
 
   @Test
-  void aLateRequestIsOvertakenByAnOverrideOrADropButNotByALoad() throws IOException {
+  void overridesAndTheChangesOfTheirSourcesOvertakeEachOther() throws IOException {
     Caller beforeLoad = new Caller("a", datasets.position());
     load("x", false, "6,v\n");
+    assertThatThrownBy(() -> change(beforeLoad, Action.APART, 0, 1)).isInstanceOf(Overtaken.class);
+    assertThat(overrides.list("d")).isEmpty();
+    change(new Caller("a", datasets.position()), Action.APART, 0, 1);
+
+    Caller beforeOverride = new Caller("b", datasets.position());
+    change(new Caller("c", datasets.position()), Action.APART, 0, 2);
+    assertThatThrownBy(
+            () ->
+                datasets.delete(
+                    "d",
+                    beforeOverride,
+                    ReadOptions.DEFAULT.withSource("x"),
+                    files("ids.txt", "2\n")))
+        .isInstanceOf(Overtaken.class);
+    assertThatThrownBy(() -> datasets.undo("d", "x", beforeOverride)).isInstanceOf(Overtaken.class);
+    assertThat(current()).hasSize(7);
+    datasets.load(
+        "d", beforeOverride, ReadOptions.DEFAULT.withSource("y"), null, csv("id,v\n1,v\n"), null);
+  }
+
+  @Test
+  void aLateRequestIsOvertakenByAnOverrideOrADropButNotByAnotherSourcesLoad() throws IOException {
+    Caller beforeLoad = new Caller("a", datasets.position());
+    load("y", false, "6,v\n");
     change(beforeLoad, Action.APART, 0, 1);
 
     Caller beforeForget = new Caller("b", datasets.position());

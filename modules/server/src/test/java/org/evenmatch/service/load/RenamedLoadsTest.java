@@ -41,9 +41,7 @@ class RenamedLoadsTest extends DatasetsFixture {
   void startOverrides() {
     overrides =
         new Overrides(
-            cluster.add("o", "o:1", network.node("o:1")).metadata(),
-            files,
-            (_, _, _, _) -> List.of());
+            cluster.add("o", "o:1", network.node("o:1")), files, (_, _, _, _) -> List.of());
   }
 
   @Test
