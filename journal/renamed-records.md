@@ -30,7 +30,8 @@ could no longer check a new decision against the others. They are rewritten inst
 decisions name, and is refused if a decision on the source came after the node listed them.
 
 A resting decision may name an id that a record then takes. The first undo moved that id along with the record, so a decision on a withdrawn book stayed with another for good.
-A renamed decision now notes such ids, and the undo leaves them.
+A renamed decision now notes such ids, and the undo leaves them. [The notes are by id](bugs/undo-moves-an-override-after-another-renaming.md), so that other sources' renamings leave them alone.
+Keeping every decision's former ids would be simpler, but would double the overrides' memory for a case that is rare.
 
 Loading a dump again is how a user settles an unconfirmed load. A swap that applied twice would exchange two books' lasting ids without a word,
 so the source's latest dump with the same table renames nothing. The upload's digest was first kept in the log of renamings, where it was seen only while an undo

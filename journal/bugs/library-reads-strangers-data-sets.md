@@ -1,17 +1,17 @@
-# A library reads data sets in which it has no part (as designed)
+# A library read and changed data sets in which it had no part
 
-**Found by** a reading of the promises.
+**Found by** a reading of the promises, and shown by a tester.
 
-**How it shows.** `merged` with any library's credential gives any data set's published records, without others' private notes.
+**How it showed.** With the credential of a catalogue's library, `merged staff` gave another data set's salaries, and `load staff` added a row.
 
-**Cause.** Rights go by route alone.
+**Cause.** Rights went by route alone.
 
-**What failed.** We made a read need a batch of the credential's source in the data set, and took that back.
-It refused a new library that searches before its first load, which the manual allows. And it protected nothing, as a library may load an empty file into any data set.
-A fix needs credentials that name their data sets.
+**What failed.** We first made a read need a batch of the credential's source in the data set, and took that back.
+It refused a new library that searches before its first load. And it protected nothing, as a library could load an empty file into any data set.
 
-**Why it stays.** It breaks no promise. The manual has always said that a library reads what is published, of every source, and that there are no rights per data set.
-What is promised holds: it reads [no other's private notes](library-reads-others-donors-and-prices.md), [nothing dropped](library-reads-a-dropped-data-set.md), and nothing unpublished.
-Rights per data set would be a new feature, and any default but "all" would lock out the credentials of 0.6.0. The manual now says to publish other data on another cluster.
+**Fix.** A credential names its data sets. `SourceCaller.admit` checks the data set of every path and of every export, so `serve` and `sync` are covered too.
+Without `--dataset`, `credentials add` takes those that have the source, and is refused if none does. Taking a cluster's only data set would be a guess. An older credential may use the data sets that have its source.
 
-**Test.** The expected failure is gone, as it asked for the opposite of `CatalogueChangesIT.aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries`, where a library reads before its first load.
+**Test.** `RightsTest.aLibraryIsAdmittedToNoRouteOfAnotherDataSet`, and `SourceCredentialsIT.aLibraryUsesOnlyTheDataSetsOfItsCredential`.
+
+**Cost.** An older credential of a source without records must be made anew. A request with an older credential, or for an export, takes one more query.

@@ -12,6 +12,7 @@
 
 **Cost.** A revert may read the table of renamed ids once more for each renaming. Catalogues without renamings pay nothing.
 
-**Still open.** `soDoesOneThatGoesBackToAnyPublication` passes its usual seeds, and fails 6 of the first 100. Two of those were traced.
-In one, a record was renamed twice while no publication of its line had it. Both earlier ids then lead to its last, and `RenamedIds.before` takes either. The rows would have to say which is the true origin. `aRevertFollowsARecordThatWasRenamedTwiceWhileUnpublished` shows it.
-In the other, a plain revert took back a `revert --to`, and a retired id kept the last members that it had before both.
+**Two more causes.** `soDoesOneThatGoesBackToAnyPublication` still failed 6 of the first 100 seeds, and now passes all.
+
+- A record was renamed twice while no publication of its line had it. Both earlier ids led to its last, and `RenamedIds.before` took either. The row of an id that a record only passed now says so. `aRevertFollowsARecordThatWasRenamedTwiceWhileUnpublished` shows it.
+- A plain revert took back a `revert --to`, and a retired id kept the last members that it had before both. `revert --to` now also stores the layer that retires the returning ids again, as a publication does. That costs one more look-up for each, and one more file. `aRevertOfARevertRetiresAnIdWithTheMembersThatItHadLast` shows it.

@@ -1,4 +1,5 @@
 package org.evenmatch.embedded;
+import org.evenmatch.base.KnownIssue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +79,14 @@ class TruncatedRecordsTest {
             .prepare(new RecordChunk(ids.build(), Map.of(field, values.build()), new BitSet()));
 
     assertThat(chunk.truncatedRows()).isZero();
+  }
+
+  @Test
+  @KnownIssue(value = "a long list that a measure compares gives only its first keys", failsAt = "pairs")
+  void aListThatIsMeasuredGivesAllItsKeys() throws IOException {
+    String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
+    String rules = "blocking: [[a]], compare: [{field: a, levels: [{levenshtein: 1, weight: 1}]}]";
+    assertThat(pairs(rules, numbers + row(2, 24_999))).as("pairs").isOne();
   }
 
   @Test
