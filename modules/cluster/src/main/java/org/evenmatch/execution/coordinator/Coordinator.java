@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
@@ -57,6 +58,9 @@ public final class Coordinator {
   /** How long a small run may go without logging its steps. */
   final Supplier<Duration> unlogged;
 
+  /** The planned work of the stages that run in this process now. */
+  final LongAdder nanosInProcess = new LongAdder();
+
   final Dispatcher dispatcher = new Dispatcher();
   private final Map<String, FlowFactory> flows;
   private final LocatedBatches batches = new LocatedBatches();
@@ -65,7 +69,8 @@ public final class Coordinator {
   private final Map<String, MemoryBudget.Reservation> reservations = new HashMap<>();
 
   private List<Cluster.Peer> peers = List.of();
-  private volatile WorkerSet workerSet = new WorkerSet(List.of(), List.of(), "its nodes");
+  private volatile WorkerSet workerSet =
+      new WorkerSet(List.of(), List.of(), List.of(), "its nodes");
   private boolean warm;
   private boolean lacksMemory;
   private volatile List<String> unfinished = List.of();

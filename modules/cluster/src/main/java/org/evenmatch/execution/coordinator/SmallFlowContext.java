@@ -1,37 +1,35 @@
 package org.evenmatch.execution.coordinator;
 
+import static org.evenmatch.execution.coordinator.LeadersShare.HEAVY_NANOS;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.ValueCache;
-import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
-import org.evenmatch.execution.worker.InProcessTasks;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.AcceptedAttempt;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.WorkerCounters;
-import org.evenmatch.schedule.AttemptResult;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Input;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
@@ -56,21 +54,21 @@ final class SmallFlowContext implements FlowContext {
     }
   }
 
-  /** A stage of this planned cost is done here sooner than workers could be asked. */
-  private static final double LIGHT_NANOS = 10e6;
-
-  /** Beyond this much of one stage for a thread, starting again with more threads pays. */
-  private static final double HEAVY_NANOS = 200e6;
-
   /** A flow that starts again gets workers for so many times the work that it is known to have. */
   private static final int GROWTH = 4;
+
+  /** So many workers beyond a run's own stand by for its late tasks. */
+  private static final int SPARES = 3;
+
+  /** A run whose planned work is soon done again goes so many times as long without the log. */
+  private static final int PATIENCE = 4;
 
   record Done<S>(String name, int size, List<Stage.Accepted<S>> await) implements Stage<S> {}
 
   private final Coordinator leader;
   private final RunDriver driver;
   private final StepLog steps;
-  private final InProcessTasks.Play here;
+  private final LocalStages here;
   private final Cluster.Peer self;
   private final Map<String, Integer> sizes = new HashMap<>();
   private final Set<String> scorers = new HashSet<>();
@@ -79,11 +77,17 @@ final class SmallFlowContext implements FlowContext {
   private final List<Consumer<FlowContext>> untold = new ArrayList<>();
 
   private volatile @Nullable DurableFlowContext spread;
-  private Demand demand;
+  private volatile Demand demand;
 
   /** The fewest workers that the flow has been offered. */
   private @Nullable List<Worker> narrowest;
 
+  /** The workers that it may use once it is spread. */
+  private final Set<String> confinedTo = new HashSet<>();
+
+  private final long startedAt = System.nanoTime();
+  private @Nullable WorkerSet rankedSet;
+  private List<Worker> ranked = List.of();
   private double plannedNanos;
   private long comparisons;
 
@@ -93,7 +97,7 @@ final class SmallFlowContext implements FlowContext {
     this.steps = steps;
     this.demand = demand;
     this.self = leader.cluster.self();
-    this.here = leader.inProcess.open(steps.key, steps.files);
+    this.here = new LocalStages(leader, driver, steps);
   }
 
   /** Plays a flow up to its commit. */
@@ -101,6 +105,7 @@ final class SmallFlowContext implements FlowContext {
     try (here) {
       driver.reachedLogEnd();
       Flow.Commit commit = flow.run(this);
+      here.settleAll();
       count();
       if (spread != null || !commitAtOnce(commit)) {
         spread().commit(commit);
@@ -120,22 +125,14 @@ final class SmallFlowContext implements FlowContext {
   /** False if files lack copies or may be damaged, which takes waiting and perhaps a fallback. */
   private boolean commitAtOnce(Flow.Commit commit) {
     phase("commit");
-    FutureTask<List<FileRef>> saving =
-        new FutureTask<>(() -> steps.files.saveOrRestore(steps.own(commit)));
-    Thread.startVirtualThread(saving);
-    boolean isSafe =
-        leader.files.unverified(steps.toVerify(commit)).isEmpty()
-            && steps.endangered(commit).isEmpty();
-    List<FileRef> saved = Waits.result(saving);
-    if (isSafe) {
-      steps.commit(commit, Map.of(), saved);
-    }
-    return isSafe;
+    Optional<List<FileRef>> saved = steps.confirmAtOnce(commit, steps.toVerify(commit));
+    saved.ifPresent(files -> steps.commit(commit, Map.of(), files));
+    return saved.isPresent();
   }
 
   private synchronized DurableFlowContext spread() {
     if (spread == null) {
-      DurableFlowContext opened = driver.schedule(steps);
+      DurableFlowContext opened = driver.schedule(steps, this::isOverdue);
       spread = opened;
       var _ = opened.begin();
       untold.forEach(step -> step.accept(opened));
@@ -164,7 +161,7 @@ final class SmallFlowContext implements FlowContext {
   private List<Worker> workersFor(Demand work) {
     WorkerSet all = leader.workerSet();
     Member member = self.member();
-    // A leader that is spared from tasks lends one thread.
+    LeadersShare share = share();
     Worker own =
         all.workers().stream()
             .filter(worker -> worker.id().equals(member.id()))
@@ -173,9 +170,45 @@ final class SmallFlowContext implements FlowContext {
                 () -> {
                   long memory = leader.budget.quota(MemoryUse.TASK).share();
                   return new Worker(
-                      member.id(), member.name(), 1, Math.min(memory, all.taskMemory()));
+                      member.id(),
+                      member.name(),
+                      Math.max(1, share.threads()),
+                      Math.min(memory, all.taskMemory()));
                 });
-    return work.workers(own, all.workers());
+    return work.workers(own, share.nanosPerThread(), ranked());
+  }
+
+  /** All workers, in the order in which this run takes them. Upkeep begins at the far end. */
+  @SuppressWarnings("ReferenceEquality") // The coordinator keeps one worker set until it changes.
+  private List<Worker> ranked() {
+    WorkerSet all = leader.workerSet();
+    if (all != rankedSet) {
+      rankedSet = all;
+      Dispatcher dispatcher = leader.dispatcher;
+      ranked =
+          driver.isUpkeep()
+              ? all.workers().reversed()
+              : all.startingWith(
+                  dispatcher.call(it -> it.roster.rank(all.nearest(), dispatcher.now())));
+    }
+    return ranked;
+  }
+
+  /** The log and all workers would make a light run that is late later still. */
+  private boolean isOverdue() {
+    Duration limit = leader.unlogged.get();
+    return steps.isOverdue()
+        && (demand.nanos() > limit.toNanos()
+            || Threads.passed(limit.multipliedBy(PATIENCE), startedAt));
+  }
+
+  private LeadersShare share() {
+    WorkerSet all = leader.workerSet();
+    Member member = self.member();
+    boolean computes = all.workers().stream().anyMatch(worker -> worker.id().equals(member.id()));
+    return driver.isUpkeep()
+        ? LeadersShare.LEAST
+        : LeadersShare.of(member.threads(), computes, all.nodes().size());
   }
 
   @Override
@@ -191,6 +224,7 @@ final class SmallFlowContext implements FlowContext {
 
   @Override
   public void useAllWorkers() {
+    here.settleAll();
     if (steps.isDeferred()) {
       count();
       spread().logSteps();
@@ -243,25 +277,50 @@ final class SmallFlowContext implements FlowContext {
           .map(Task::worker)
           .forEach(scorers::add);
       requireWorkers(tasks.stream().mapToLong(task -> Math.max(0, task.comparisons())).sum());
-      if (steps.isOverdue()) {
+      if (isOverdue()) {
         useAllWorkers();
-      } else if (belongsHere(tasks, cost) && runHere(name, tasks)) {
-        tell(flow -> scheduling.apply(flow).await());
-        return new Done<>(
-            name,
-            tasks.size(),
-            steps.accepted(name).stream()
-                .map(
-                    it ->
-                        new Stage.Accepted<>(
-                            Wire.decode(it.summary(), summary), it.files(), it.worker()))
-                .toList());
+      } else if (belongsHere(tasks, cost)) {
+        return here.start(
+            name, tasks, outcome -> settled(name, summary, tasks, scheduling, outcome));
       }
     }
+    return sendOut(tasks, scheduling);
+  }
+
+  /** If a task has failed or has taken too long, the scheduler knows what to do. */
+  private <S> Stage<S> settled(
+      String name,
+      Class<S> summary,
+      List<Task<S>> tasks,
+      Function<FlowContext, Stage<S>> scheduling,
+      LocalStages.Outcome outcome) {
+    if (outcome == LocalStages.Outcome.LATE && steps.isDeferred()) {
+      widen(Demand.ALL, _ -> true);
+    }
+    if (outcome != LocalStages.Outcome.ACCEPTED) {
+      return sendOut(tasks, scheduling);
+    }
+    tell(flow -> scheduling.apply(flow).await());
+    return new Done<>(
+        name,
+        tasks.size(),
+        steps.accepted(name).stream()
+            .map(
+                it ->
+                    new Stage.Accepted<>(
+                        Wire.decode(it.summary(), summary), it.files(), it.worker()))
+            .toList());
+  }
+
+  private <S> Stage<S> sendOut(List<Task<S>> tasks, Function<FlowContext, Stage<S>> scheduling) {
+    LocalStages.inputsOf(tasks).forEach(here::settle);
     steps.files.saveAll();
     List<Worker> used = workersFor(demand);
     if (steps.isDeferred() && used.size() > 1) {
-      spread().confine(used);
+      ranked().stream().limit(used.size() + SPARES).map(Worker::id).forEach(confinedTo::add);
+      // The ranks may have changed since the flow chose.
+      tasks.stream().map(Task::worker).forEach(confinedTo::add);
+      spread().confine(Set.copyOf(confinedTo));
     }
     return scheduling.apply(spread());
   }
@@ -307,51 +366,14 @@ final class SmallFlowContext implements FlowContext {
         cost <= HEAVY_NANOS * self.member().threads()
             && tasks.stream().allMatch(task -> task.worker().equals(self.member().id()));
     boolean isLight =
-        cost <= LIGHT_NANOS && tasks.stream().allMatch(task -> task.comparisons() == 0);
+        tasks.stream().allMatch(task -> task.comparisons() == 0)
+            && share().isSooner(tasks, threads(workersFor(demand)), leader.nanosInProcess.sum());
     return (isOwn || isLight)
-        && tasks.stream()
-            .flatMap(task -> task.inputs().stream().map(Input::stage))
-            .distinct()
-            .allMatch(stage -> Objects.equals(sizes.get(stage), steps.accepted(stage).size()));
-  }
-
-  /** False if a task has failed or takes too long. The scheduler knows what to do then. */
-  private boolean runHere(String name, List<? extends Task<?>> tasks) {
-    driver.stats.note(RunEvent.Type.STAGE_STARTED, name);
-    List<AttemptResult> results =
-        here.run(
-                IntStream.range(0, tasks.size())
-                    .mapToObj(i -> here.assignment(name, i, tasks.get(i), this::makers))
-                    .toList(),
-                leader.unlogged.get())
-            .orElse(null);
-    if (results == null) {
-      widen(Demand.ALL, _ -> true);
-      return false;
-    }
-    List<AcceptedAttempt> attempts = new ArrayList<>();
-    for (AttemptResult result : results) {
-      if (!(result instanceof AttemptResult.Done done)) {
-        return false;
-      }
-      attempts.add(
-          new AcceptedAttempt(
-              name,
-              attempts.size(),
-              self.member().id(),
-              self.boot(),
-              done.summary(),
-              done.digest(),
-              done.files()));
-    }
-    driver.stats.note(RunEvent.Type.STAGE_ENDED, name);
-    return steps.defer(attempts);
-  }
-
-  private List<String> makers(Input input) {
-    return steps.accepted(input.stage()).subList(input.firstTask(), input.endTask()).stream()
-        .map(AcceptedAttempt::worker)
-        .toList();
+        && LocalStages.inputsOf(tasks).stream()
+            .allMatch(
+                stage ->
+                    here.isPending(stage)
+                        || Objects.equals(sizes.get(stage), steps.accepted(stage).size()));
   }
 
   @Override
@@ -359,12 +381,14 @@ final class SmallFlowContext implements FlowContext {
     if (steps.isDeferred()) {
       requireWorkers(LongStream.of(counts).sum());
     }
+    here.settle(stage.name());
     tell(flow -> flow.counted(stage, counts));
   }
 
   @Override
   public void release(Stage<?> stage) {
-    tell(flow -> flow.release(stage));
+    // The scheduler does not know yet which pending stages read it.
+    here.whenSettled(() -> tell(flow -> flow.release(stage)));
   }
 
   @Override
