@@ -1,8 +1,8 @@
 package org.evenmatch.base;
 
-import java.util.Iterator;
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

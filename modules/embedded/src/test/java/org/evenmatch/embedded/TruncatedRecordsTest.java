@@ -1,5 +1,4 @@
 package org.evenmatch.embedded;
-import org.evenmatch.base.KnownIssue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -82,7 +82,9 @@ class TruncatedRecordsTest {
   }
 
   @Test
-  @KnownIssue(value = "a long list that a measure compares gives only its first keys", failsAt = "pairs")
+  @KnownIssue(
+      value = "a long list that a measure compares gives only its first keys",
+      failsAt = "pairs")
   void aListThatIsMeasuredGivesAllItsKeys() throws IOException {
     String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
     String rules = "blocking: [[a]], compare: [{field: a, levels: [{levenshtein: 1, weight: 1}]}]";

@@ -1,11 +1,11 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.analysis.change.ChangeScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.change.ChangeScope;
 import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.analysis.code.SentKeys;
 import org.evenmatch.base.ByteReader;

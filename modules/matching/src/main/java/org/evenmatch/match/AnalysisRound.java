@@ -49,11 +49,12 @@ record AnalysisRound(
 
   private static String name(KeyLayout layout, String step, int number) {
     String prefix = layout.changes() == null ? "" : PassInput.CHANGE_PREFIX;
-    return prefix + switch (number) {
-      case OF_STORED -> "stored-" + step;
-      case 1 -> step;
-      default -> step + "-" + number;
-    };
+    return prefix
+        + switch (number) {
+          case OF_STORED -> "stored-" + step;
+          case 1 -> step;
+          default -> step + "-" + number;
+        };
   }
 
   Stream<KeyWork.Summary> summaries() {

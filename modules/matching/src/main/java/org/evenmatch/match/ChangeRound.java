@@ -1,9 +1,9 @@
 package org.evenmatch.match;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.JobTables;
@@ -63,11 +63,12 @@ record ChangeRound(
     int[] sizes = parent.storedSizes();
     boolean[] stored = new boolean[sizes.length];
     IntStream.range(0, sizes.length).forEach(number -> stored[number] = sizes[number] >= 0);
-    ChangeScope scope = new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
+    ChangeScope scope =
+        new ChangeScope(stored, versions <= snapshot.rows() / FEW_IN, ChangeScope.Blocks.ALL);
     PlanResources asking = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "askers");
     Partners partners = new Partners(flow, asking, tables, live, changed, scope, sizes);
     StoredAnalysis joined = parent.withBlocks(joining.get());
-LightCosts costs = LightCosts.of(job.model());
+    LightCosts costs = LightCosts.of(job.model());
     BreakEven breakEven = new BreakEven(found, costs);
     PlanResources resources =
         PlanResources.forChanges(
@@ -81,7 +82,7 @@ LightCosts costs = LightCosts.of(job.model());
     // The workers that score are few where pairs are, but fetching needs no even shares.
     PlanResources fetching = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "fetchers");
     boolean storedFirst = versions <= MOST_READ_TWICE && partners.storedMembers() > 0;
- double rows = Math.max(1, snapshot.rows());
+    double rows = Math.max(1, snapshot.rows());
     RecordStatistics before = found.statistics(Objects.requireNonNull(parent.keyless()));
     MatchPass pass;
     try {
@@ -103,7 +104,8 @@ LightCosts costs = LightCosts.of(job.model());
                   diff.wentRecords(),
                   partners.postings(),
                   largeRows,
-                  resources), storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
+                  resources),
+              storedFirst ? scope.of(ChangeScope.Blocks.OTHERS) : scope,
               joined.blocksByKey(),
               breakEven);
       pass =

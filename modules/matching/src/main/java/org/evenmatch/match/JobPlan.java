@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.change.ChangeScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.change.ChangeScope;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.plan.Planner;

@@ -100,7 +100,8 @@ final class SmallBlocks {
       AnalysisRound round,
       PlanResources resources,
       double[] speeds,
-      LightCosts costs, long tilePairs) {
+      LightCosts costs,
+      long tilePairs) {
     this.flow = flow;
     this.costs = costs;
     this.round = round;
@@ -154,8 +155,7 @@ final class SmallBlocks {
    * One for each thread, unless a change round has nearly all its pairs in tiles. Each shard costs
    * two tasks and a file that stays.
    */
-  private static int leastShards(
-      AnalysisRound round, PlanResources resources, long tilePairs) {
+  private static int leastShards(AnalysisRound round, PlanResources resources, long tilePairs) {
     return round.layout().changes() != null && tilePairs > TILES_DOMINATE * round.smallEntries()
         ? Math.clamp(Math.ceilDiv(round.smallEntries(), LEAST_ENTRIES), 1, resources.threads())
         : resources.threads();

@@ -1,10 +1,10 @@
 package org.evenmatch.match;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.evenmatch.analysis.GatherWork;
 import org.evenmatch.analysis.JoinSubBlocksWork;
 import org.evenmatch.analysis.SubBlock;
@@ -117,11 +117,13 @@ final class SubBlockJoins {
       String worker = workers.get(tasks.size() % workers.size()).id();
       tasks.add(new Task<>(new JoinSubBlocksWork(files), List.of(), worker, 0, cost));
     }
-    Stage<JoinSubBlocksWork.Summary> stage = flow.submit("join-sub-blocks", JoinSubBlocksWork.Summary.class, tasks);
+    Stage<JoinSubBlocksWork.Summary> stage =
+        flow.submit("join-sub-blocks", JoinSubBlocksWork.Summary.class, tasks);
     return () -> joined(bundles, stage);
   }
 
-  private static List<StoredBlock> joined(List<List<Join>> bundles, Stage<JoinSubBlocksWork.Summary> stage) {
+  private static List<StoredBlock> joined(
+      List<List<Join>> bundles, Stage<JoinSubBlocksWork.Summary> stage) {
     Iterator<Stage.Accepted<JoinSubBlocksWork.Summary>> done = stage.await().iterator();
     List<StoredBlock> joined = new ArrayList<>();
     for (List<Join> bundle : bundles) {

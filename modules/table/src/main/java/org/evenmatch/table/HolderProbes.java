@@ -1,14 +1,14 @@
 package org.evenmatch.table;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileSource;
@@ -27,7 +27,6 @@ final class HolderProbes {
 
   /** A key's answer seldom takes more than so many of its piece's compressed rows do. */
   private static final int ROWS_PER_KEY = 32;
-
 
   /** For so few keys, filters and small pieces are read here, where they stay in the cache. */
   private static final int FEW_KEYS = 16;

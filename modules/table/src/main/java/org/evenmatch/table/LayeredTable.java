@@ -1,16 +1,12 @@
 package org.evenmatch.table;
 
 import java.util.Iterator;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileList;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;

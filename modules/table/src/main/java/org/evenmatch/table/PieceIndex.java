@@ -1,12 +1,9 @@
 package org.evenmatch.table;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package org.evenmatch.table;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.files.FileRange;
@@ -110,7 +110,9 @@ class TableWaitsTest {
     assertThat(waits).containsExactly(4);
   }
 
-  /** A source that answers its first file late, and others only once so many in all are being read. */
+  /**
+   * A source that answers its first file late, and others only once so many in all are being read.
+   */
   private FileSource meeting(int count) {
     Set<String> asked = ConcurrentHashMap.newKeySet();
     AtomicReference<String> first = new AtomicReference<>();
