@@ -21,7 +21,6 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
@@ -49,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StateSizeTest {
-  private static final BatchFingerprint FINGERPRINT = BatchFingerprint.of(-1, Integer.MAX_VALUE);
 
   private final LockedState state = new LockedState();
 

@@ -174,7 +174,7 @@ class KeysTest extends DatasetsFixture {
     InputStream cut =
         new SequenceInputStream(
             new ByteArrayInputStream(packed, 0, packed.length / 2),
-            new BrokenInputStream(new EOFException()));
+            new BrokenInputStream(() -> new EOFException("cut")));
     assertThat(catchThrowable(() -> loadXz(datasets, cut))).isNotNull();
     assertThat(loadXz(datasets, new ByteArrayInputStream(packed)).added()).isEqualTo(100);
   }
