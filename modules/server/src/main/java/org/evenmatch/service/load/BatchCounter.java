@@ -21,7 +21,6 @@ import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
@@ -84,7 +83,10 @@ final class BatchCounter {
     return new CurrentBatches(
         staged.upload().dataset(),
         batch.source(),
-        batch.replaces() || staged.unread() != null || staged.renamed() != null
+        batch.replaces()
+                || staged.unread() != null
+                || staged.renamed() != null
+                || MistakenIds.mayBeExport(staged)
             ? null
             : batch.ids(),
         needed || readsStoredRecords(staged) || Renamer.mayNameFormerIds(batch)
@@ -94,7 +96,10 @@ final class BatchCounter {
 
   /** Whether what the batch stores, or its refusal, depends on the stored records. */
   static boolean readsStoredRecords(StagedBatch staged) {
-    return staged.unread() != null || staged.untitled() != null || staged.renamed() != null;
+    return staged.unread() != null
+        || staged.untitled() != null
+        || staged.renamed() != null
+        || MistakenIds.mayBeExport(staged);
   }
 
   /**
@@ -132,13 +137,8 @@ final class BatchCounter {
             stored.complete(
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
-        if (refusal == null && unread.rounded() != null) {
-          refusal =
-              RoundedIds.refusal(
-                  unread.rounded(),
-                  batch.source(),
-                  files,
-                  Objects.requireNonNull(before.batches()));
+        if (refusal == null) {
+          refusal = MistakenIds.refusal(files, staged, unread, before.batches());
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -185,7 +185,8 @@ final class BatchCounter {
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
         boolean mustKnow =
-            (mayRename || !untitled.isEmpty()) && failure.kind() != Failure.Kind.DAMAGED;
+            (mayRename || !untitled.isEmpty() || MistakenIds.mayBeExport(staged))
+                && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
         }
