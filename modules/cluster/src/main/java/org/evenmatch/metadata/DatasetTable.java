@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.override.RenamedDecisions;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
@@ -65,6 +65,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
 
   /** The same for only those changes that may remove records. */
   @JsonProperty private final ChangeOrder removals = new ChangeOrder();
+
+  /** The same for overrides, by the sources of their records. */
+  @JsonProperty private final ChangeOrder overridden = new ChangeOrder();
 
   /** The open uploads that were overtaken, and wait for their clients to confirm them. */
   @JsonProperty private final TreeMap<String, StagedBatch> staged = new TreeMap<>();
@@ -129,9 +132,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * Renames them as part of the latest change, which overtakes any that a node has checked by the
    * old ids.
    */
-  void renameOverrides(String dataset, RenamedDecisions decisions) {
+  void renameOverrides(String dataset, LongConsumer renaming) {
     order.note(overridesOf(dataset), null, new Mark(sequence - 1, sequence));
-    overrides.rename(dataset, decisions, sequence);
+    renaming.accept(sequence);
     releaseOverrides();
   }
 
@@ -238,7 +241,19 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * have begun after the sequence was at a number. A number that was never reached proves nothing.
    */
   public boolean overtaken(String dataset, @Nullable String source, long position) {
-    return position > sequence || order.of(dataset, source).began() >= position;
+    return position > sequence
+        || order.of(dataset, source).began() >= position
+        || overriddenSince(dataset, source, position);
+  }
+
+  /** The same for only the overrides of its records. */
+  public boolean overriddenSince(String dataset, @Nullable String source, long position) {
+    return overridden.of(dataset, source).began() >= position;
+  }
+
+  /** Notes that the latest change is an override of a source's records, or for null of any. */
+  public void noteOverride(String dataset, @Nullable String source) {
+    overridden.note(dataset, source, new Mark(sequence - 1, sequence));
   }
 
   /** The same for a change that may have removed records. */
