@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.change.ChangeScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.change.ChangeScope;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.plan.Planner;
@@ -74,9 +74,7 @@ record JobPlan(
     List<TilePlan> tiles = new ArrayList<>();
     List<BlockSplitter> bigs = new ArrayList<>();
     ChangeScope changes = input.changes();
-    if (changes != null && changes.blocks() == ChangeScope.Blocks.OTHERS) {
-      tiles.add(StoredTiles.start(flow, job, input, planner, workers, listener));
-    }
+    boolean storedFirst = changes != null && changes.blocks() == ChangeScope.Blocks.OTHERS;
     for (BigKeys big = BigKeys.NONE; ; ) {
       KeyLayout layout =
           new KeyLayout(
@@ -88,7 +86,11 @@ record JobPlan(
               input.code(),
               input.tables() == null ? 0 : input.tables().shards(),
               input.changes());
-      AnalysisRound round = AnalysisRound.run(flow, bigs.size() + 1, parts, layout);
+      Supplier<AnalysisRound> keys = AnalysisRound.start(flow, bigs.size() + 1, parts, layout);
+      if (storedFirst && tiles.isEmpty()) {
+        tiles.add(StoredTiles.start(flow, job, input, planner, workers, listener, keys));
+      }
+      AnalysisRound round = keys.get();
       big = round.layout().big();
       if (tiles.isEmpty()) {
         flow.phase("plan");
@@ -98,9 +100,6 @@ record JobPlan(
               ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"), input.holders());
-      if (input.tables() != null) {
-        input.tables().startRows(round);
-      }
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
       if (tiles.isEmpty() && input.breakEven() != null) {
@@ -109,7 +108,7 @@ record JobPlan(
       long tilePairs = planner.pairs() + blocks.stream().mapToLong(it -> it.block().owned()).sum();
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs, tilePairs);
       if (input.tables() != null) {
-        input.tables().startKeys(round);
+        input.tables().start(round);
       }
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(

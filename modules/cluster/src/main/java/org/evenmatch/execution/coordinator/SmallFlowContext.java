@@ -220,6 +220,8 @@ final class SmallFlowContext implements FlowContext {
   @Override
   public void expectComparisons(long pairs) {
     demand = demand.max(new Demand(0, pairs));
+    // The flow is about to choose who scores them.
+    rankedSet = null;
   }
 
   @Override
@@ -367,7 +369,8 @@ final class SmallFlowContext implements FlowContext {
             && tasks.stream().allMatch(task -> task.worker().equals(self.member().id()));
     boolean isLight =
         tasks.stream().allMatch(task -> task.comparisons() == 0)
-            && share().isSooner(tasks, threads(workersFor(demand)), leader.nanosInProcess.sum());
+            && share()
+                .isSooner(tasks, threads(workersFor(demand)), (double) leader.nanosInProcess.sum());
     return (isOwn || isLight)
         && LocalStages.inputsOf(tasks).stream()
             .allMatch(

@@ -41,9 +41,7 @@ class RenamedLoadsTest extends DatasetsFixture {
   void startOverrides() {
     overrides =
         new Overrides(
-            cluster.add("o", "o:1", network.node("o:1")).metadata(),
-            files,
-            (_, _, _, _) -> List.of());
+            cluster.add("o", "o:1", network.node("o:1")), files, (_, _, _, _) -> List.of());
   }
 
   @Test
@@ -200,6 +198,33 @@ class RenamedLoadsTest extends DatasetsFixture {
     assertThat(decisions(null)).containsExactly("s:1 s:9", "s:1 (undone) s:9");
     dump("1,ulysses\n2,emma\n9,other\n", "1,2\n");
     assertThat(decisions(null)).containsExactly("s:2 s:9", "s:1 s:9");
+  }
+
+  @Test
+  void aDecisionOnAnIdThatARecordOnlyPassesThroughStays() throws IOException {
+    marc(book("1", "Floods"), book("2", "Dams"), book("9", "Weirs"));
+    decide("s:2", "s:9");
+    marc(book("1", "Floods"), book("9", "Weirs"));
+    List<Datasets.File> input =
+        List.of(
+            file("t.csv", "old_id,new_id\n1,2\n"),
+            new Datasets.File("a.mrc", new ByteArrayInputStream(book("3", "Floods", "035   $a2"))));
+
+    assertThat(
+            datasets
+                .load(
+                    "d",
+                    caller("both"),
+                    OPTIONS,
+                    Replacement.upTo(100),
+                    true,
+                    input.iterator(),
+                    null)
+                .renamed())
+        .isEqualTo(2);
+    assertThat(decisions(null)).containsExactly("s:2 s:9");
+    datasets.undo("d", "s", caller("undo"));
+    assertThat(decisions(null)).containsExactly("s:2 s:9");
   }
 
   @Test
