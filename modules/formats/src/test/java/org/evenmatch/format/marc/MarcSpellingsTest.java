@@ -123,7 +123,8 @@ class MarcSpellingsTest {
         "00000NAM  2200000 a 4500"
       })
   void leadersWithTheTag000NeedNoBlankLines(String leader) throws IOException {
-    String text = "=000  %1$s\n=001  1\n=245  10$aA\n=000  %1$s\n=001  2\n=245  10$aB\n\n";
-    assertThat(read("a.mrk", mrk(text.formatted(leader)))).hasSize(2);
+    String text =
+        "=000  %1$s\n=001  1\n=245  10$aA\n=000  %1$s\n=001  2\n=245  10$aB\n\n".formatted(leader);
+    assertThat(read("a.mrk", mrk(text))).hasSize(2);
   }
 }
