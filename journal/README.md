@@ -132,12 +132,16 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [trimming-a-later-job](trimming-a-later-job.md) | Five trials on change rounds, folding by bytes, and giving way when most small blocks are touched | Its folding, by [rounds-without-scans](rounds-without-scans.md) |
 | [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | By [repairing-entities](repairing-entities.md) and [small-runs](small-runs.md) |
 | [inputs-and-kept-files](inputs-and-kept-files.md) | Stored digests decide what a job builds on, and a walk finds the files that it keeps | |
-| [job-tables](job-tables.md) | Look-ups in `rows` and `keys` replace the scan of key hashes | |
+| [job-tables](job-tables.md) | Look-ups in `rows` and `keys` replace the scan of key hashes | When its stages start, by [cheaper-tables](cheaper-tables.md) |
+| [cheaper-tables](cheaper-tables.md) | Every byte of a full job; tables that start early, coded rows and short postings | |
 | [rounds-without-scans](rounds-without-scans.md) | A later job stores a head, and reads only its changes and their partners | Its trust in inherited files outside rounds, by [inherited-files](inherited-files.md) |
 | [inherited-files](inherited-files.md) | A commit has one holder verify each inherited file, except in an order's later rounds | |
 | [repairing-entities](repairing-entities.md) | Entities and publications are repaired by look-ups, also inside a giant component | |
 | [rounds-on-a-large-cluster](rounds-on-a-large-cluster.md) | What would grow in a round's job on 210 nodes, and how each part was bounded | |
 | [rounds-at-full-size](rounds-at-full-size.md) | The same for a round's entities and publication | |
+| [the-waits-of-a-rounds-job](the-waits-of-a-rounds-job.md) | A test counts a round's waits in a row, and the job has fewer | |
+| [asking-the-holders](asking-the-holders.md) | A round's entities and publication leave old segments and indexes to their holders, and wait once for a probe | |
+| [a-dump-by-its-changes](a-dump-by-its-changes.md) | The indexes tell which rows a dump has moved; why small changes cannot pass it | |
 
 ## The catalogue
 
@@ -166,6 +170,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [search-spellings](search-spellings.md) | Searches and the index share their spellings of words and numbers | |
 | [matching-a-list](matching-a-list.md) | `match` for tables without ids, with slips in their headings, or against MARC | |
 | [standing-orders](standing-orders.md) | `follow` is a row of the replicated state, whose rounds the leader runs and fences | |
+| [a-pipeline-of-rounds](a-pipeline-of-rounds.md) | The next round's job and entities run beside a publication | |
 | [taking-over-ids](taking-over-ids.md) | A first publication pairs another system's ids with its entities | |
 | [serving-harvesters](serving-harvesters.md) | OAI-PMH and SRU from servers without state, with datestamps that miss nothing | |
 | [a-review-queue](a-review-queue.md) | A case is a pair of entities, and a decided one stays away | |
@@ -189,6 +194,8 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [compute-nodes](compute-nodes.md) | Members with a role, which leave no trace and wait for the storage nodes on their own side | |
 | [stragglers](stragglers.md) | Comparing times stage by stage finds a slow worker early | |
 | [small-runs](small-runs.md) | A small run stays in the leader's process, and logs only its start and its commit | |
+| [no-machine-holds-a-round-up](no-machine-holds-a-round-up.md) | Light stages stay with the leader, and late tasks and look-ups are repeated elsewhere | |
+| [commits-that-wait-for-little](commits-that-wait-for-little.md) | Roll calls count node by node, and late saves, confirmations and healing are hedged | |
 | [silent-compute-nodes](silent-compute-nodes.md) | A silent compute node's partitions are made again at once | |
 
 ## The network
@@ -298,6 +305,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [the-leaders-cost-of-a-round](the-leaders-cost-of-a-round.md) | What the leader of a large cluster did for each round, and no longer does | |
 | [after-a-loss](after-a-loss.md) | Voters rehearse rounds, and a silent node is healed before it counts as down | |
 | [a-night-and-day-on-1000-machines](a-night-and-day-on-1000-machines.md) | On the 500 that were to be had, every checked answer is right and both times are missed; a scan for a warning is replaced | |
+| [where-500-machines-wait](where-500-machines-wait.md) | The job and the day on 270 and 500 machines, before and after the mends, and what still stands in the way | |
 | [cost-of-the-first-night](cost-of-the-first-night.md) | A full job with its tables beside 0.7.0, and what each change gains | |
 | [where-the-time-goes](where-the-time-goes.md) | Whether the machines of a whole night compute or wait, and what the tables cost there | |
 

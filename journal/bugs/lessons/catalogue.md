@@ -54,4 +54,5 @@ Entries:
 [successor-lost-after-two-reverts](../successor-lost-after-two-reverts.md),
 [renaming-counts-as-churn](../renaming-counts-as-churn.md),
 [churn-guard-ignores-todays-records](../churn-guard-ignores-todays-records.md),
-[trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md).
+[trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md),
+[undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md).

@@ -20,3 +20,6 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [Two exports entered one folder of a bucket, and one deleted the other's rows](../two-exports-share-a-bucket-folder.md)
 - [A backup exited 0, and was then deleted](../confirmed-backup-is-withdrawn.md)
 - [A backup exited 0 with damaged metadata, and pushed out the good ones](../flipped-bit-spoils-a-backup.md)
+- [A refused key took another file, and a repeat got another refusal](../refusal-binds-only-the-same-request.md)
+- [A saved load exited 2](../saved-load-exits-2.md)
+- [A given-up change landed across an override](../given-up-change-lands-across-an-override.md)

@@ -33,7 +33,7 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [A result of 0.6.0 with a padded year could not be read](../padded-year-makes-a-result-unreadable.md)
 - [The date format `d/M/y` read `85` as the year 85](../single-y-reads-the-year-85.md)
 - [Training makes the MARC preset merge look-alikes (open)](../training-undoes-the-presets-guards.md)
-- [Without labels, `train` takes households for matches (open)](../households-pass-for-matches.md)
+- [Without labels, `train` took households for matches (open for `suggest`)](../households-pass-for-matches.md)
 - [An Arrow table's row labels became a field, and its named index was dropped](../python-read-table-stores-row-numbers.md)
 - [The Python client called lost data `not_now`](../python-calls-lost-data-not-now.md)
 - [`Engine.add` dropped a timestamp's microseconds](../library-add-drops-microseconds.md)

@@ -75,4 +75,6 @@ Entries:
 [crafted-id-replaces-an-unchecked-row](../crafted-id-replaces-an-unchecked-row.md),
 [first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md),
 [cut-dump-removes-what-changes-added](../cut-dump-removes-what-changes-added.md),
-[new-record-hides-a-slipped-one](../new-record-hides-a-slipped-one.md).
+[new-record-hides-a-slipped-one](../new-record-hides-a-slipped-one.md),
+[packed-dump-counts-as-another](../packed-dump-counts-as-another.md),
+[saved-harvest-loses-a-slipped-record](../saved-harvest-loses-a-slipped-record.md).

@@ -21,7 +21,7 @@ Rules that built fields anew lost what they did not know, and each refusal of on
 Entries:
 [merged-drops-numbers-of-010-and-035](../merged-drops-numbers-of-010-and-035.md),
 [merged-repeats-one-issn](../merged-repeats-one-issn.md),
-- [Merged MARC can have one number in two 035s](../number-in-two-035s.md)
+- [Merged MARC had one number in two 035s](../number-in-two-035s.md)
 [long-link-numbers-mix](../long-link-numbers-mix.md),
 [library-reads-others-donors-and-prices](../library-reads-others-donors-and-prices.md),
 [one-long-field-stops-all-nightly-exports](../one-long-field-stops-all-nightly-exports.md),
@@ -40,3 +40,4 @@ Entries:
 [volume-punctuation-is-a-veto](../volume-punctuation-is-a-veto.md),
 [dedupe-spreadsheet-leaves-formulas](../dedupe-spreadsheet-leaves-formulas.md).
 - [A first night that was cut off could not be run again](../first-night-cannot-be-run-again.md)
+- [`sync` took a misspelled folder of a bucket for an empty one](../misspelled-bucket-folder-passes-as-empty.md)

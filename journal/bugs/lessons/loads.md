@@ -72,4 +72,7 @@ Entries:
 [empty-bucket-folder-stops-a-source](../empty-bucket-folder-stops-a-source.md),
 [same-dump-renames-again](../same-dump-renames-again.md),
 [undo-moves-an-override-to-another-book](../undo-moves-an-override-to-another-book.md),
-[second-undo-moves-an-override](../second-undo-moves-an-override.md).
+[second-undo-moves-an-override](../second-undo-moves-an-override.md),
+[table-behind-a-zip-vanishes](../table-behind-a-zip-vanishes.md),
+[file-named-like-a-marker-is-skipped](../file-named-like-a-marker-is-skipped.md),
+[exported-source-loads-back-doubled](../exported-source-loads-back-doubled.md).

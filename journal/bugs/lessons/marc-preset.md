@@ -49,4 +49,5 @@ Entries:
 [contraction-merges-other-editions](../contraction-merges-other-editions.md),
 [word-before-the-years-is-a-veto](../word-before-the-years-is-a-veto.md),
 [preset-errors-that-are-rates](../preset-errors-that-are-rates.md),
-[preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md).
+[preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md),
+[preset-omits-pairs-of-a-long-set](../preset-omits-pairs-of-a-long-set.md).

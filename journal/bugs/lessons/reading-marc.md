@@ -40,4 +40,8 @@ Entries:
 [oai-deletes-wrong-record](../oai-deletes-wrong-record.md),
 [oai-deletions-behind-a-digit-prefix-miss](../oai-deletions-behind-a-digit-prefix-miss.md),
 [oai-end-misses-the-001](../oai-end-misses-the-001.md),
-[xml-1.1-cdata-swallows-a-record](../xml-1.1-cdata-swallows-a-record.md).
+[xml-1.1-cdata-swallows-a-record](../xml-1.1-cdata-swallows-a-record.md),
+[latin1-that-declares-unicode](../latin1-that-declares-unicode.md),
+[sound-marc8-garbled](../sound-marc8-garbled.md),
+[mrk-field-000-cuts-a-record](../mrk-field-000-cuts-a-record.md),
+[mrk-mnemonics-give-other-characters](../mrk-mnemonics-give-other-characters.md).

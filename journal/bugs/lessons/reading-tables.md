@@ -74,4 +74,6 @@ Entries:
 [unfinished-folder-stops-all-sources](../unfinished-folder-stops-all-sources.md),
 [unfinished-spark-folder-loads](../unfinished-spark-folder-loads.md),
 [hadoop-lz4-pages-misread](../hadoop-lz4-pages-misread.md),
-[unfinished-bucket-folder-loads](../unfinished-bucket-folder-loads.md).
+[unfinished-bucket-folder-loads](../unfinished-bucket-folder-loads.md),
+[spark-legacy-dates-shift](../spark-legacy-dates-shift.md),
+[encoding-names-mean-other-tables](../encoding-names-mean-other-tables.md).

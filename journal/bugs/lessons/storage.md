@@ -42,4 +42,5 @@ Entries:
 [failed-sync-of-a-full-segment](../failed-sync-of-a-full-segment.md),
 [flipped-bit-in-an-upload-is-confirmed](../flipped-bit-in-an-upload-is-confirmed.md),
 [read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md),
-[healing-never-reaches-the-node-with-room](../healing-never-reaches-the-node-with-room.md).
+[healing-never-reaches-the-node-with-room](../healing-never-reaches-the-node-with-room.md),
+[healing-alternates-between-two-hanging-disks](../healing-alternates-between-two-hanging-disks.md).
