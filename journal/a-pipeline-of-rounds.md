@@ -30,7 +30,7 @@ We did not join the steps' log entries. On 270 machines, 5 to 30 ms lay between 
 ## Archives
 
 An archive's work follows the changed records, so fewer archives would save little. On 270 machines its tasks took 50 s for 13 publications, nearly all in reading. By the code, each changed record fetched a segment.
-The holders now take those images (`ReadImages`). We have not timed that by itself.
+The holders now take those images (`StoredImages`). We have not timed that by itself.
 
 ## Figures
 
