@@ -136,6 +136,11 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   }
 
   @Override
+  public boolean isAtHand(FileRef file, int offset, int length) {
+    return file.holders().contains(nodes.self()) || shared.has(file, offset, length);
+  }
+
+  @Override
   public byte[] readShared(FileRef file, int offset, int length) {
     return shared.read(file, offset, length);
   }

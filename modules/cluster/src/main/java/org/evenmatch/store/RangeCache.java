@@ -40,6 +40,10 @@ final class RangeCache {
     reservation = budget.open(MemoryUse.CACHE);
   }
 
+  boolean has(FileRef file, int offset, int length) {
+    return ranges.asMap().containsKey(new Range(file.name(), offset, length));
+  }
+
   /** Not the cache's own loading, whose waits a reader's interrupt could not end. */
   byte[] read(FileRef file, int offset, int length) {
     Range range = new Range(file.name(), offset, length);

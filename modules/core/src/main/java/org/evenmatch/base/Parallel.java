@@ -1,6 +1,5 @@
 package org.evenmatch.base;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Overlaps blocking calls, such as reads from other nodes. */
 public final class Parallel {
-  private static final Duration SLOW = Duration.ofMillis(1);
-
   private Parallel() {}
 
   /** Maps items in order, some at a time. The first failure stops the rest, and is thrown. */
@@ -30,26 +27,6 @@ public final class Parallel {
     FutureTask<R> task = new FutureTask<>(call::get);
     Thread.startVirtualThread(task);
     return task;
-  }
-
-  /**
-   * Maps a few items by reads that a cache mostly answers sooner than a thread starts. One thread
-   * takes them in turn, and only if that is late do the rest get threads of their own.
-   */
-  public static <T, R> List<Future<R>> onceSlow(List<T> items, Function<T, R> function) {
-    List<FutureTask<R>> tasks =
-        items.stream().map(item -> new FutureTask<>(() -> function.apply(item))).toList();
-    Runnable inTurn = () -> tasks.forEach(FutureTask::run);
-    try {
-      if (tasks.size() <= 1) {
-        inTurn.run();
-      } else if (!Thread.startVirtualThread(inTurn).join(SLOW)) {
-        tasks.stream().filter(task -> !task.isDone()).forEach(Thread::startVirtualThread);
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
-    return List.copyOf(tasks);
   }
 
   /** Like {@link #map}, for long computations. */

@@ -16,6 +16,11 @@ public interface FileSource {
     return read(file, offset, length);
   }
 
+  /** Whether {@link #readShared} is known to need no other node for a range. It is only a hint. */
+  default boolean isAtHand(FileRef file, int offset, int length) {
+    return false;
+  }
+
   /** Reads several ranges. A source may overlap their waits. */
   default List<byte[]> readAll(List<FileRange> ranges) {
     return ranges.stream().map(range -> range.read(this)).toList();

@@ -82,6 +82,11 @@ public final class LocalFiles implements FileSource {
   }
 
   @Override
+  public boolean isAtHand(FileRef file, int offset, int length) {
+    return true;
+  }
+
+  @Override
   public byte[] read(FileRef file, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, file.size());
     int firstBlock = offset / BLOCK_BYTES;

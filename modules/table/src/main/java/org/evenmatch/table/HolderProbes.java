@@ -40,12 +40,12 @@ final class HolderProbes {
     }
   }
 
-  private final FileSource files;
+  private final OverlappedReads files;
   private final FileWork.Runner holders;
   private final Call first = new Call();
 
   HolderProbes(FileSource files, FileWork.Runner holders) {
-    this.files = files;
+    this.files = new OverlappedReads(files);
     this.holders = holders;
   }
 
@@ -131,8 +131,7 @@ final class HolderProbes {
 
     /** Returns those that are left to the holders. */
     private List<Lookup> readNear() {
-      Parallel.onceSlow(near.stream().flatMap(Lookup::reads).toList(), Supplier::get)
-          .forEach(Waits::result);
+      var _ = files.first(near.stream().flatMap(Lookup::reads).toList(), _ -> false);
       List<Lookup> filtered = near.stream().filter(each -> !each.index.isSmall()).toList();
       filtered.forEach(Lookup::dropDenied);
       return filtered.stream().filter(each -> each.probe.hashes().length > 0).toList();

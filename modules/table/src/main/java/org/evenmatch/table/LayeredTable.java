@@ -1,13 +1,12 @@
 package org.evenmatch.table;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Parallel;
-import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileList;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
@@ -132,21 +131,18 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) impleme
 
   /** The layers under the one that has the key are not waited for, and may fail. */
   private RowCursor lastWith(FileSource files, KeyedRow key, WantedKeys wanted) {
-    List<Future<RowCursor>> searches =
-        Parallel.onceSlow(
-            layers().reversed(),
-            layer -> {
-              RowCursor rows = layer.read(files, wanted, READ_BYTES);
-              rows.skipTo(key);
-              return rows;
-            });
-    for (Future<RowCursor> search : searches) {
-      RowCursor rows = Waits.result(search);
-      if (rows.isAt(key)) {
-        return rows;
-      }
+    OverlappedReads reads = new OverlappedReads(files);
+    List<Supplier<RowCursor>> searches = new ArrayList<>();
+    for (SortedTable layer : layers().reversed()) {
+      searches.add(
+          () -> {
+            RowCursor rows = layer.read(reads, wanted, READ_BYTES);
+            rows.skipTo(key);
+            return rows;
+          });
     }
-    return RowCursor.of(List.of());
+    RowCursor found = reads.first(searches, rows -> rows.isAt(key));
+    return found != null ? found : RowCursor.of(List.of());
   }
 
   private RowCursor read(FileSource files, WantedKeys keys) {

@@ -87,6 +87,29 @@ class TableWaitsTest {
   }
 
   @Test
+  void whatIsAtHandIsReadOnTheCallersThread() {
+    LayeredTable table = table(30_000, 10_000, 5_000, 100, 50);
+    Set<Thread> readers = ConcurrentHashMap.newKeySet();
+    FileSource warm =
+        new FileSource() {
+          @Override
+          public byte[] read(FileRef file, int offset, int length) {
+            readers.add(Thread.currentThread());
+            return files.read(file, offset, length);
+          }
+
+          @Override
+          public boolean isAtHand(FileRef file, int offset, int length) {
+            return true;
+          }
+        };
+
+    assertThat(table.find(warm, 7)).hasSize(1);
+    assertThat(table.find(warm, 70)).hasSize(1);
+    assertThat(readers).containsExactly(Thread.currentThread());
+  }
+
+  @Test
   void aMergeFetchesItsSmallLayersTogether() {
     LayeredTable table = table(3_000, 2_000, 100, 50);
     List<Integer> waits = new ArrayList<>();

@@ -22,6 +22,11 @@ record FlowFiles(FileSource store, Guard guard) implements FileSource {
   }
 
   @Override
+  public boolean isAtHand(FileRef file, int offset, int length) {
+    return store.isAtHand(file, offset, length);
+  }
+
+  @Override
   public byte[] readShared(FileRef file, int offset, int length) {
     return guard
         .needing(List.of(file), () -> List.of(store.readShared(file, offset, length)))

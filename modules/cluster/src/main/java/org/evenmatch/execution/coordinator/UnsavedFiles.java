@@ -51,6 +51,11 @@ final class UnsavedFiles implements RunFiles, AutoCloseable {
   }
 
   @Override
+  public boolean isAtHand(FileRef file, int offset, int length) {
+    return contents.containsKey(file.name()) || store.isAtHand(file, offset, length);
+  }
+
+  @Override
   public byte[] readShared(FileRef file, int offset, int length) {
     return contents.containsKey(file.name())
         ? read(file, offset, length)

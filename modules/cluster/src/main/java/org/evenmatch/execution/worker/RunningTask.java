@@ -179,6 +179,11 @@ final class RunningTask extends AbstractTaskContext {
       }
 
       @Override
+      public boolean isAtHand(FileRef file, int offset, int length) {
+        return store.isAtHand(file, offset, length);
+      }
+
+      @Override
       public byte[] readShared(FileRef file, int offset, int length) {
         return waiting(
             readNanos, () -> reading(file, () -> store.readShared(file, offset, length)));

@@ -21,6 +21,11 @@ record CatalogueReads(FileStore store, Metadata metadata) implements FileSource 
   }
 
   @Override
+  public boolean isAtHand(FileRef file, int offset, int length) {
+    return store.isAtHand(file, offset, length);
+  }
+
+  @Override
   public byte[] readShared(FileRef file, int offset, int length) {
     return unlessFreed(file, () -> store.readShared(file, offset, length));
   }
