@@ -3,11 +3,9 @@ package org.evenmatch.dataset.read;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,17 +18,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexPages;
+import org.evenmatch.dataset.read.IndexSearch.Hit;
+import org.evenmatch.dataset.read.IndexSearch.Probe;
 import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.dataset.segment.RowReader;
 import org.evenmatch.dataset.segment.Segment;
@@ -50,16 +48,7 @@ public final class RecordLookup {
   /** What the answers for segments that are read at once may take together. */
   private static final int BYTES_AT_ONCE = 4 << 20;
 
-  private record Wanted(String id, IdRange range, IdHash hash) {
-    static Wanted of(String id) {
-      byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
-      return new Wanted(id, IdRange.of(utf8), IdHash.of(utf8, 0, utf8.length));
-    }
-
-    long high() {
-      return hash.high();
-    }
-  }
+  private static final int SMALL_SEGMENT_BYTES = 128 << 10;
 
   /** Two numbers for each entry found: that of the hash that was asked for, and its position. */
   record Positions(int[] found) implements Packed {}
@@ -138,14 +127,15 @@ public final class RecordLookup {
     }
 
     @Override
+    public boolean isLookUp() {
+      return segment.part().size() <= SMALL_SEGMENT_BYTES;
+    }
+
+    @Override
     public Class<Rows> answerType() {
       return Rows.class;
     }
   }
-
-  private record Probe(int batch, IndexFile file, List<Wanted> wanted) {}
-
-  private record Hit(String id, int batch, int position) {}
 
   /** A row of the batch at some place in a snapshot. */
   public record Place(int batch, int row) {}
@@ -246,7 +236,7 @@ public final class RecordLookup {
    */
   public static Snapshot indexesOf(Snapshot snapshot, List<String> ids) {
     Map<Integer, List<IndexFile>> needed =
-        probes(snapshot.batches(), ids).stream()
+        IndexSearch.probes(snapshot.batches(), ids).stream()
             .collect(
                 Collectors.groupingBy(
                     Probe::batch, Collectors.mapping(Probe::file, Collectors.toList())));
@@ -293,27 +283,8 @@ public final class RecordLookup {
 
   /** Those of the ids for which a batch has neither a row nor a deletion. */
   public static List<String> lacking(FileWork.Runner runner, Batch batch, Collection<String> ids) {
-    Set<String> held = latest(runner, List.of(batch), ids).keySet();
+    Set<String> held = IndexSearch.latest(runner, List.of(batch), ids).keySet();
     return ids.stream().filter(id -> !held.contains(id)).toList();
-  }
-
-  /** The last entry of each id that has one. */
-  private static Map<String, Hit> latest(
-      FileWork.Runner runner, List<Batch> batches, Collection<String> ids) {
-    List<Probe> probes = probes(batches, ids);
-    List<List<Hit>> found = Parallel.map(probes, runner.atOnce(), probe -> probe(runner, probe));
-    Map<String, List<Hit>> entries = new HashMap<>();
-    for (int i = 0; i < probes.size(); i++) {
-      for (Hit hit : found.get(i)) {
-        List<Hit> ofId = entries.computeIfAbsent(hit.id(), _ -> new ArrayList<>());
-        if (probes.get(i).file().delta() == null || !ofId.remove(hit)) {
-          ofId.add(hit);
-        }
-      }
-    }
-    Map<String, Hit> latest = new HashMap<>();
-    entries.values().forEach(hits -> hits.forEach(hit -> latest.put(hit.id(), hit)));
-    return latest;
   }
 
   private static <T> List<List<T>> groups(List<T> items, int size) {
@@ -339,48 +310,11 @@ public final class RecordLookup {
   /** The entries of the live records among these ids. */
   private static List<Hit> live(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
     List<ReplacedSources> replaced = ReplacedSources.of(snapshot.batches());
-    return latest(runner, snapshot.batches(), ids).values().stream()
+    return IndexSearch.latest(runner, snapshot.batches(), ids).values().stream()
         .filter(
             hit ->
                 IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id()))
         .toList();
-  }
-
-  /** The index files that may hold any of the ids, from the oldest entries to the latest. */
-  private static List<Probe> probes(List<Batch> batches, Collection<String> ids) {
-    List<Wanted> wanted =
-        ids.stream()
-            .distinct()
-            .map(Wanted::of)
-            .sorted(Comparator.comparingLong(Wanted::high))
-            .toList();
-    List<Probe> probes = new ArrayList<>();
-    for (int number = 0; number < batches.size(); number++) {
-      Batch batch = batches.get(number);
-      List<Wanted> inRange = wanted.stream().filter(id -> batch.overlaps(id.range())).toList();
-      for (IndexFile file : inRange.isEmpty() ? List.<IndexFile>of() : batch.index()) {
-        List<Wanted> inFile =
-            inRange.stream()
-                .filter(id -> file.firstHash() <= id.high() && id.high() <= file.lastHash())
-                .toList();
-        if (!inFile.isEmpty()) {
-          probes.add(new Probe(number, file, inFile));
-        }
-      }
-    }
-    return probes;
-  }
-
-  private static List<Hit> probe(FileWork.Runner runner, Probe probe) {
-    List<Wanted> wanted = probe.wanted();
-    ByteWriter hashes = new ByteWriter();
-    wanted.forEach(id -> id.hash().write(hashes));
-    int[] found = runner.run(new FindPositions(probe.file(), hashes.toArray())).found();
-    List<Hit> hits = new ArrayList<>();
-    for (int at = 0; at < found.length; at += 2) {
-      hits.add(new Hit(wanted.get(found[at]).id(), probe.batch(), found[at + 1]));
-    }
-    return hits;
   }
 
   /** Reads the segments at once, and again one by one those whose rows proved too long for that. */
