@@ -19,10 +19,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.ValueCache;
 import org.evenmatch.catalogue.EntityEntries.Departure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.table.ByteSlice;
 import org.evenmatch.table.HashSpan;
 import org.evenmatch.table.KeyedRow;
@@ -37,6 +39,9 @@ public final class PublishedEntities {
 
   /** Each costs a look-up, so a larger retired entity is judged by a sample. */
   private static final int MEMBERS_ASKED = 1_000;
+
+  /** The pages of so few are read here, where those of busy records stay in the cache. */
+  private static final int FEW_RECORDS = 8;
 
   /** An entity with its members' ids in UTF-8 byte order, which are read as they are taken. */
   public record Entity(LastingId id, Stream<ByteSlice> members) {}
@@ -216,6 +221,35 @@ public final class PublishedEntities {
 
   public Optional<LastingId> entityOf(String recordId) {
     return entryOf(ByteSlice.of(recordId)).map(RecordEntry::entity);
+  }
+
+  /** The entities of some records. For more than a few, the table's holders are asked at once. */
+  public Map<String, LastingId> entitiesOf(FileWork.Runner holders, List<String> recordIds) {
+    if (recordIds.size() > FEW_RECORDS) {
+      try {
+        return askFor(holders, recordIds);
+      } catch (Failure failure) {
+        // Only the own source tells a freed file from a lost one.
+        if (failure.kind() != Failure.Kind.DAMAGED) {
+          throw failure;
+        }
+      }
+    }
+    Map<String, LastingId> found = new HashMap<>();
+    Iterator<Optional<LastingId>> entities =
+        Parallel.map(recordIds, FEW_RECORDS, this::entityOf).iterator();
+    recordIds.forEach(id -> entities.next().ifPresent(entity -> found.put(id, entity)));
+    return found;
+  }
+
+  private Map<String, LastingId> askFor(FileWork.Runner holders, List<String> recordIds) {
+    long[] hashes =
+        recordIds.stream().mapToLong(id -> ByteSlice.of(id).hash()).sorted().distinct().toArray();
+    Map<String, LastingId> found = new HashMap<>();
+    records()
+        .probe(files, holders, hashes)
+        .forEach(row -> found.put(row.key().toString(), RecordEntry.of(row).entity()));
+    return found;
   }
 
   /**

@@ -51,7 +51,7 @@ class EntitySearchTest {
     PublishedRules rules = PublishedRules.read(test.files, entities, null);
     PublishedRecords published =
         new PublishedRecords(
-            test::publishedSnapshot, entities, rules, FileWork.Runner.here(test.files));
+            test::publishedSnapshot, entities, () -> rules, FileWork.Runner.here(test.files));
 
     for (int round = 0; round < 100; round++) {
       List<String> postfix = new ArrayList<>();

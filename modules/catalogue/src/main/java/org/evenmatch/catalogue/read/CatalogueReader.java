@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.CatalogueTables;
@@ -165,7 +166,7 @@ public final class CatalogueReader {
   public void search(FileWork.Runner holders, Consumer<PublishedRecords> search) {
     Catalogue.Kept edition = edition();
     PublishedEntities entities = editions.open(edition);
-    PublishedRules rules = editions.rules(edition);
+    Supplier<PublishedRules> rules = () -> editions.rules(edition);
     editions.withSnapshot(
         catalogue.dataset(),
         edition,

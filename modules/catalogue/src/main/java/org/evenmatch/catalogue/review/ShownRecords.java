@@ -7,10 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.format.marc.MarcOriginal;
 import org.evenmatch.format.whole.WholeField;
@@ -58,19 +63,23 @@ public final class ShownRecords {
     if (ids.isEmpty() || ids.size() > MOST_RECORDS) {
       throw Failure.badInput("give 1 to " + MOST_RECORDS + " record ids");
     }
-    Set<String> fields = new HashSet<>(published.batches().fields());
+    Future<Map<String, LastingId>> entities =
+        Parallel.start(() -> published.entities().entitiesOf(published.holders(), ids));
+    Snapshot batches = published.batches().around(ids);
+    Set<String> fields = new HashSet<>(batches.fields());
     if (originals) {
       fields.add(FieldNames.ORIGINAL);
     }
     Map<String, Shown> found = new HashMap<>();
     RecordLookup.visit(
         published.holders(),
-        published.batches().around(ids),
+        batches,
         ids,
         fields,
         record -> {
           String id = record.ids().text(0);
-          found.put(id, show(record, published.entityOf(id), MOST_CHARACTERS / ids.size()));
+          String entity = PublishedRecords.required(id, Waits.result(entities).get(id));
+          found.put(id, show(record, entity, MOST_CHARACTERS / ids.size()));
           return true;
         });
     return ids.stream().distinct().flatMap(id -> Stream.ofNullable(found.get(id))).toList();

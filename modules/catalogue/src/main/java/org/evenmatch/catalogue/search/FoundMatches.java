@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.base.Parallel;
+import java.util.stream.Gatherers;
 import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.record.RecordChunk;
 
@@ -18,7 +20,7 @@ final class FoundMatches implements PartnerSource.Listener {
   private static final int MOST_MATCHES = 250_000;
   private static final int BYTES_PER_MATCH = 80;
   private static final int BYTES_PER_PARTNER = 192;
-  private static final int LOOK_UPS_AT_ONCE = 8;
+  private static final int LOOK_UPS_AT_ONCE = 1024;
 
   /** A published record, kept once for all its matches. */
   private static final class Partner {
@@ -94,15 +96,15 @@ final class FoundMatches implements PartnerSource.Listener {
     return sharingNumbers;
   }
 
-  /** Each may take several reads from other nodes, so they overlap. */
-  void findEntities(PublishedEntities entities) {
-    Parallel.map(
-        List.copyOf(partners.values()),
-        LOOK_UPS_AT_ONCE,
-        partner -> {
-          partner.entity = PublishedRecords.entityOf(entities, partner.id);
-          return partner;
-        });
+  void findEntities(PublishedEntities entities, FileWork.Runner holders) {
+    partners.values().stream()
+        .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
+        .forEach(
+            some -> {
+              Map<String, LastingId> found =
+                  entities.entitiesOf(holders, some.stream().map(it -> it.id).toList());
+              some.forEach(it -> it.entity = PublishedRecords.required(it.id, found.get(it.id)));
+            });
   }
 
   /** Writes them in the order of the new records, and the best of each first. */

@@ -4,12 +4,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.evenmatch.analysis.JobTools;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.RecordsByKey;
 import org.evenmatch.analysis.SubBlock;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.ValueCache;
+import org.evenmatch.base.Waits;
 import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
@@ -41,9 +44,10 @@ public record MatchRules(
       Function<JobSpec, Snapshot> outline) {
     FileRef commonValues = keys == null ? null : keys.commonValues();
     JobSpec job = JobTools.of(jobFile, commonValues, files, cache).job();
+    Future<Snapshot> asked = Parallel.start(() -> outline.apply(job));
     Optional<StoredAnalysis> analysis =
         Optional.ofNullable(keys).flatMap(stored -> stored.read(files, cache, job));
-    Snapshot snapshot = outline.apply(job);
+    Snapshot snapshot = Waits.result(asked);
     return new MatchRules(
         jobFile,
         commonValues,

@@ -93,7 +93,7 @@ public final class MatchSearch {
       double least = Objects.requireNonNullElse(minScore, target.tools.job().threshold());
       MatchSearch search = new MatchSearch(target, records, least, memory);
       FoundMatches matches = search.matches();
-      matches.findEntities(target.entities);
+      matches.findEntities(target.entities, target.holders);
       if (!search.warnings.isEmpty()) {
         warning.accept(String.join(" ", search.warnings));
       }

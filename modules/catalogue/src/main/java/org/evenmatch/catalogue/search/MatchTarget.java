@@ -19,10 +19,16 @@ public final class MatchTarget {
   final MatchRules rules;
   final JobTools tools;
   final PublishedEntities entities;
+  final FileWork.Runner holders;
   final PartnerSource partners;
 
   private MatchTarget(
-      MatchRules rules, JobTools tools, PublishedEntities entities, PartnerSource partners) {
+      MatchRules rules,
+      JobTools tools,
+      PublishedEntities entities,
+      FileWork.Runner holders,
+      PartnerSource partners) {
+    this.holders = holders;
     this.rules = rules;
     this.tools = tools;
     this.entities = entities;
@@ -40,6 +46,7 @@ public final class MatchTarget {
         rules,
         rules.tools(files, holders.cache()),
         entities,
+        holders,
         new IndexedPartners(
             tables, files, holders, new BigBlockSearch(rules.jobFile(), rules.blocks(), holders)));
   }
@@ -51,6 +58,7 @@ public final class MatchTarget {
         rules,
         rules.tools(files, published.holders().cache()),
         published.entities(),
+        published.holders(),
         new ScannedPartners(published));
   }
 }

@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -14,6 +16,7 @@ import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.dataset.segment.RowReader;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileWork;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A publication, opened for searching.
@@ -24,7 +27,7 @@ import org.evenmatch.files.FileWork;
 public record PublishedRecords(
     PublishedBatches batches,
     PublishedEntities entities,
-    PublishedRules rules,
+    Supplier<PublishedRules> lazyRules,
     FileWork.Runner holders) {
   /** What the answers that are fetched at once should take, going by those before them. */
   private static final long BYTES_AT_ONCE = 8 << 20;
@@ -33,6 +36,11 @@ public record PublishedRecords(
   private static final int MOST_AT_ONCE = 16;
 
   private static final int FIRST_AT_ONCE = 4;
+
+  /** Reading them takes a parse and perhaps a file, which a look-up by id can spare. */
+  public PublishedRules rules() {
+    return lazyRules.get();
+  }
 
   public Snapshot snapshot() {
     return batches.all();
@@ -75,15 +83,14 @@ public record PublishedRecords(
   }
 
   public String entityOf(String id) {
-    return entityOf(entities, id);
+    return required(id, entities.entityOf(id).orElse(null));
   }
 
-  static String entityOf(PublishedEntities entities, String id) {
-    return entities
-        .entityOf(id)
-        .orElseThrow(
-            () ->
-                new Failure(Failure.Kind.INTERNAL, "the published record " + id + " has no entity"))
-        .toString();
+  /** The entity that was found for a live record, which must have one. */
+  public static String required(String id, @Nullable LastingId entity) {
+    if (entity == null) {
+      throw new Failure(Failure.Kind.INTERNAL, "the published record " + id + " has no entity");
+    }
+    return entity.toString();
   }
 }
