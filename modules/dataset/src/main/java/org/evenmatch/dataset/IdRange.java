@@ -36,6 +36,11 @@ public record IdRange(byte[] first, byte[] last) {
     return new IdRange(first, last);
   }
 
+  /** Whether its bounds are one whole id. */
+  public boolean namesOneId() {
+    return first.length < MAX_BYTES && Arrays.equals(first, last);
+  }
+
   public boolean overlaps(IdRange other) {
     return Arrays.compareUnsigned(first, other.last) <= 0
         && Arrays.compareUnsigned(other.first, last) <= 0;

@@ -384,7 +384,11 @@ class LookupTest {
   @Test
   void batchesThatAllOverlapAreNotFetchedForEveryLookup() {
     for (int batch = 0; batch <= JobSnapshot.FEW_BATCHES; batch++) {
-      add(null, false, new Row("a" + batch, "first"), new Row("z" + batch, "last"));
+      List<Row> rows =
+          new ArrayList<>(List.of(new Row("a" + batch, "first"), new Row("z" + batch, "last")));
+      // So that their hashes overlap too.
+      IntStream.range(0, 100).forEach(at -> rows.add(new Row("m" + at, "between")));
+      add(null, false, rows.toArray(Row[]::new));
     }
 
     for (int batch = 0; batch < 5; batch++) {
@@ -395,6 +399,16 @@ class LookupTest {
     add(null, false, new Row("z0", "as if moved"));
     compactions++;
     assertThat(values("z0")).isEqualTo(Map.of("z0", "as if moved"));
+  }
+
+  @Test
+  void smallBatchesWhoseHashesExcludeAnIdAreNotSent() {
+    for (int batch = 0; batch < 100; batch++) {
+      add("s", false, new Row("s:a" + batch, "first"), new Row("s:z" + batch, "last"));
+    }
+
+    assertThat(values("s:z0")).isEqualTo(Map.of("s:z0", "last"));
+    assertThat(batchesSent).singleElement().matches(count -> count < 70);
   }
 
   private FileWork.Runner counting(AtomicLong fetched) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
@@ -40,11 +41,20 @@ public record BatchesAround(String pin, List<IdRange> ids) implements Query<Snap
 
   public boolean decides(Batch batch) {
     for (IdRange range : ids) {
-      if (batch.affects(range)) {
+      if (batch.affects(range) && (batch.replaces() || mayIndex(batch, range))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A source may have hundreds of small batches, of which the hashes rule out most. */
+  private static boolean mayIndex(Batch batch, IdRange range) {
+    if (!range.namesOneId()) {
+      return true;
+    }
+    long hash = IdHash.of(range.first(), 0, range.first().length).high();
+    return batch.index().stream().anyMatch(it -> it.firstHash() <= hash && hash <= it.lastHash());
   }
 
   @Override
