@@ -39,7 +39,7 @@ Threads cost a warm look-up time. These are single runs of `find` in eight layer
 | In turn, with threads once a read has taken 0.5 ms | 16 | 60 |
 | In turn on one thread, with more once that is 1 ms late (`Parallel.onceSlow`) | 110 | 150 |
 
-The last is built. The third reads a clock, which the table's packages may not, and it waits once more when cold. A source that could tell what it has cached would need no thread when warm.
+The last was built first. The third reads a clock, which the table's packages may not, and it waits once more when cold. Now the source [tells what it has cached](a-reader-of-fresh-changes.md#no-threads-for-what-is-at-hand), so a warm look-up needs no thread.
 
 ## Counted
 
