@@ -21,7 +21,7 @@ We did not join the steps' log entries. On 270 machines, 5 to 30 ms lay between 
 
 ## The design
 
-`Pipeline` has a thread for jobs and one for entities, and the lane publishes. `Pace` starts a job so that its entities are likely to end with the last publication. Any failure closes the pipeline, and the next one reads the log as a new leader does.
+`Pipeline` has a thread for jobs and one for entities, and the lane publishes. `RoundPace` starts a job so that its entities are likely to end with the last publication. Any failure closes the pipeline, and the next one reads the log as a new leader does.
 
 - A publication drops the fold that it adopts. Entities that named a dropped fold would run in full, so only one round gets each fold.
 - The rules in force share the data set's turn among their steps. Next rules take it alone, so no further job starts while they take over.

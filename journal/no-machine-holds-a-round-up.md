@@ -23,7 +23,7 @@ Each row is a commit of its own, but for the second to fourth, which share one.
 | Workers keep their order until one is slow (`Roster`). | Storage nodes with most threads come first. One that is 1.4 times slower than its peers over about a dozen stages goes to the end. Upkeep begins at that end, and takes no task over onto the rounds' workers. | `LateTasksTest`, `WorkerSetTest` |
 | A light run logs its steps after 12 s, not 3. | It is light while its planned work is under 3 s, so a new leader soon repeats it. | none of its own |
 | Look-ups are hedged by measured times (`HedgedCaller`, `BundledLookUps`). | Each kind has a `HedgeDelay`. A late bundle is split among its look-ups' own other holders. A holder without a relay is asked first, and one that was overtaken last. | `BundledLookUpsTest` |
-| A leader of three threads or more skips relays (`Shortcuts`). | Only for hedged calls, and only on a link that has worked within 20 s. | `ShortcutsTest` |
+| A leader of three threads or more skips relays (`Shortcuts`). | Only for hedged calls, and only on a link that has worked within 20 s. | `SkippedRelaysTest` |
 
 In the simulated time of `LateTasksTest`, a stage of eight tasks of 100 ms ends within 0.15 s when calm, within 0.3 s if a worker is paused, and within 0.45 s if a task stands still. The next round leaves the paused worker out.
 

@@ -77,4 +77,5 @@ Entries:
 [cut-dump-removes-what-changes-added](../cut-dump-removes-what-changes-added.md),
 [new-record-hides-a-slipped-one](../new-record-hides-a-slipped-one.md),
 [packed-dump-counts-as-another](../packed-dump-counts-as-another.md),
-[saved-harvest-loses-a-slipped-record](../saved-harvest-loses-a-slipped-record.md).
+[saved-harvest-loses-a-slipped-record](../saved-harvest-loses-a-slipped-record.md),
+[sync-loses-a-slipped-record-of-saved-pages](../sync-loses-a-slipped-record-of-saved-pages.md).

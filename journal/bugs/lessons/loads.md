@@ -75,4 +75,5 @@ Entries:
 [second-undo-moves-an-override](../second-undo-moves-an-override.md),
 [table-behind-a-zip-vanishes](../table-behind-a-zip-vanishes.md),
 [file-named-like-a-marker-is-skipped](../file-named-like-a-marker-is-skipped.md),
-[exported-source-loads-back-doubled](../exported-source-loads-back-doubled.md).
+[exported-source-loads-back-doubled](../exported-source-loads-back-doubled.md),
+[new-checks-refuse-sound-input](../new-checks-refuse-sound-input.md).

@@ -44,4 +44,5 @@ Entries:
 [latin1-that-declares-unicode](../latin1-that-declares-unicode.md),
 [sound-marc8-garbled](../sound-marc8-garbled.md),
 [mrk-field-000-cuts-a-record](../mrk-field-000-cuts-a-record.md),
-[mrk-mnemonics-give-other-characters](../mrk-mnemonics-give-other-characters.md).
+[mrk-mnemonics-give-other-characters](../mrk-mnemonics-give-other-characters.md),
+[marc8-references-inside-a-script](../marc8-references-inside-a-script.md).

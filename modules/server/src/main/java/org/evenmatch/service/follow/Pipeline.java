@@ -41,7 +41,7 @@ final class Pipeline implements AutoCloseable {
   record Prepared(RunInfo job, Publisher.@Nullable Fold fold) {}
 
   private final Steps steps;
-  private final Pace pace = new Pace(Lane.BACKLOG.toNanos());
+  private final RoundPace pace = new RoundPace(Lane.BACKLOG.toNanos());
   private final List<Thread> threads;
 
   private final Deque<RunInfo> toGroup = new ArrayDeque<>();

@@ -6,8 +6,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A job takes 20, its entities 10 and its publication 50. All that is under way began at 0. */
-class PaceTest {
-  private final Pace pace = new Pace(0);
+class RoundPaceTest {
+  private final RoundPace pace = new RoundPace(0);
 
   @BeforeEach
   void playTwoRounds() {

@@ -5,7 +5,7 @@ package org.evenmatch.service.follow;
  * started sooner would be published no sooner, and would lack the changes that came meanwhile.
  * Times are in nanoseconds.
  */
-final class Pace {
+final class RoundPace {
   /** One step of the rounds. */
   static final class Step {
     private long last;
@@ -44,7 +44,7 @@ final class Pace {
   final Step publication;
 
   /** Takes the time that a publication is thought to take until one has been timed. */
-  Pace(long firstPublication) {
+  RoundPace(long firstPublication) {
     publication = new Step(firstPublication);
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
-final class ShortcutsTest {
+final class SkippedRelaysTest {
   private static final Operation<String, String> RELAYED =
       new Operation<>("same", String.class, String.class).viaRelays();
   private static final Operation<String, String> SHORT = RELAYED.viaShortcuts();
