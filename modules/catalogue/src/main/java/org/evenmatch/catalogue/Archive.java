@@ -1,11 +1,16 @@
 package org.evenmatch.catalogue;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileRefs;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Catalogue} knows of the publications before its recent ones. {@link
@@ -23,11 +28,19 @@ public record Archive(
     long oldest, long rewindFrom, long lastRevert, List<FileRef> volumes, List<Anchor> anchors) {
   public static final Archive NONE = new Archive(0, 0, 0, List.of(), List.of());
 
-  /** Each is in every publication's log entry, and keeps some files and a snapshot. */
+  /** Of either kind. Each is in every publication's log entry, and keeps files and a snapshot. */
   private static final int MOST_ANCHORS = 500;
 
-  /** An edition that cannot be made from the next one. Those before it are made from it. */
-  public record Anchor(long number, Catalogue.Kept edition) {}
+  /**
+   * An edition from which those before it are made.
+   *
+   * @param spare true if it can be made from the next one too, and only shortens the way back;
+   *     otherwise null
+   */
+  public record Anchor(
+      long number,
+      Catalogue.Kept edition,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean spare) {}
 
   /**
    * What replaces some recent publications.
@@ -35,9 +48,14 @@ public record Archive(
    * @param before the volumes that it was made from
    * @param numbers those of the publications, oldest first
    * @param anchored those whose editions must stay
+   * @param spare those whose editions may stay, as {@link Anchor#spare} anchors
    */
   public record Fold(
-      List<FileRef> before, List<FileRef> volumes, List<Long> numbers, List<Long> anchored) {
+      List<FileRef> before,
+      List<FileRef> volumes,
+      List<Long> numbers,
+      List<Long> anchored,
+      List<Long> spare) {
     /** For each new volume, its file and those which it lists. */
     public Map<FileRef, List<FileRef>> files(FileSource files) {
       Map<FileRef, List<FileRef>> listed = new LinkedHashMap<>();
@@ -53,18 +71,36 @@ public record Archive(
 
   /**
    * Forgets the publications before one number, and the records of those before another. Past the
-   * most anchors, it forgets the oldest records too.
+   * most anchors that are not spare, it forgets the oldest records too.
    */
   Archive from(long kept, long withRecords) {
-    int excess = anchors.size() - MOST_ANCHORS;
-    long bounded = excess > 0 ? anchors.get(excess - 1).number + 1 : 0;
+    List<Anchor> needed = anchors.stream().filter(anchor -> anchor.spare == null).toList();
+    int excess = needed.size() - MOST_ANCHORS;
+    long bounded = excess > 0 ? needed.get(excess - 1).number + 1 : 0;
     long from = Math.max(Math.max(rewindFrom, bounded), Math.max(kept, withRecords));
     return new Archive(
         Math.max(oldest, kept),
         from,
         lastRevert,
         volumes,
-        anchors.stream().filter(anchor -> anchor.number >= from).toList());
+        thinned(anchors.stream().filter(anchor -> anchor.number >= from).toList()));
+  }
+
+  /** Of too many spare anchors, those go whose neighbours are closest. */
+  private static List<Anchor> thinned(List<Anchor> all) {
+    List<Anchor> left = new ArrayList<>(all);
+    long spare = all.stream().filter(anchor -> anchor.spare != null).count();
+    for (; spare > MOST_ANCHORS; spare--) {
+      int closest =
+          IntStream.range(1, left.size() - 1)
+              .filter(at -> left.get(at).spare != null)
+              .boxed()
+              .min(
+                  Comparator.comparingLong(at -> left.get(at + 1).number - left.get(at - 1).number))
+              .orElseThrow();
+      left.remove(closest);
+    }
+    return List.copyOf(left);
   }
 
   Archive withoutAnchors() {

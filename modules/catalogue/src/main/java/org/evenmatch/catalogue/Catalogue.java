@@ -387,7 +387,9 @@ public record Catalogue(
       if (edition == null) {
         rewindFrom = Math.max(rewindFrom, each.number() + 1);
       } else if (fold.anchored().contains(each.number())) {
-        anchors.add(new Archive.Anchor(each.number(), edition));
+        anchors.add(new Archive.Anchor(each.number(), edition, null));
+      } else if (fold.spare().contains(each.number())) {
+        anchors.add(new Archive.Anchor(each.number(), edition, true));
       }
       lastRevert = each.reverts() == null ? lastRevert : each.number();
     }

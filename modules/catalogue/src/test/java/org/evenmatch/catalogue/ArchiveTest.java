@@ -154,6 +154,25 @@ class ArchiveTest {
     states.keySet().forEach(number -> check(states.firstKey(), number));
   }
 
+  @Test
+  void smallPublicationsKeepTheirRecordsWithoutTheAnchorsBetweenThem() {
+    Random random = new Random(4);
+    for (int step = 0; step < 14; step++) {
+      change(random, step == 0 ? 40 : 3);
+      test.archive(new ArchiveFlow.Limits(4, 2, 100, 5, 400));
+    }
+    Catalogue now = test.catalogue;
+    assertThat(now.archive().anchors())
+        .hasSizeGreaterThan(2)
+        .allMatch(anchor -> anchor.spare() != null);
+
+    Archive thin = now.archive().withoutAnchors();
+    test.become(
+        new Catalogue(now.dataset(), now.lastNumber(), now.publications(), now.editions(), thin));
+
+    states.keySet().forEach(number -> check(states.firstKey(), number));
+  }
+
   private void scoreLatestBy(FileRef table) {
     Catalogue now = test.catalogue;
     Catalogue.Kept kept = now.editions().getFirst();

@@ -52,7 +52,7 @@ public record ArchiveFlow(
    * @param recent a fold is due with more recent publications than this
    * @param stay so many stay recent, for the reads that hold nothing. It is at least 2.
    * @param step a publication with more changes keeps its table, and the edition before it
-   * @param rewind an edition is kept whole after so many changes
+   * @param rewind a spare anchor is set after so many changes
    * @param segment no merge writes more rows
    */
   public record Limits(int recent, int stay, long step, long rewind, long segment) {
@@ -95,19 +95,22 @@ public record ArchiveFlow(
         history.steps(recent.getFirst().number(), recent.get(count).number());
     NavigableMap<Long, Catalogue.Kept> whole = catalogue.whole();
     List<Long> anchored = new ArrayList<>();
+    List<Long> spare = new ArrayList<>();
     List<LocateImages.Wanted> imaged = new ArrayList<>();
     for (int at = 0; at < count; at++) {
       Catalogue.Kept edition = whole.get(recent.get(at).number());
       sinceAnchor += steps.get(at + 1).rows().rows();
       LocateImages.Wanted wanted =
-          edition == null || sinceAnchor > limits.rewind
-              ? null
-              : rewritten(edition, recent.get(at + 1), steps.get(at + 1), files);
+          edition == null ? null : rewritten(edition, recent.get(at + 1), steps.get(at + 1), files);
       if (wanted == null) {
         anchored.add(recent.get(at).number());
         sinceAnchor = 0;
       } else {
         imaged.add(wanted);
+        if (sinceAnchor > limits.rewind) {
+          spare.add(recent.get(at).number());
+          sinceAnchor = 0;
+        }
       }
     }
     Iterator<List<StoredImages>> images = LocateImages.run(flow, "locate", imaged).iterator();
@@ -143,7 +146,7 @@ public record ArchiveFlow(
     keep.removeAll(Set.copyOf(FileRefs.in(catalogue.archive().volumes(), volumes, steps)));
     List<Long> numbers = recent.stream().limit(count).map(PublicationInfo::number).toList();
     return new Commit(
-        new Archive.Fold(catalogue.archive().volumes(), saved, numbers, anchored), keep);
+        new Archive.Fold(catalogue.archive().volumes(), saved, numbers, anchored, spare), keep);
   }
 
   private static List<HistorySegment> stillNeeded(List<HistorySegment> segments, Archive archive) {

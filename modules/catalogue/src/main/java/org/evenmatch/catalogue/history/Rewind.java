@@ -50,6 +50,7 @@ record Rewind(
     Catalogue.Kept later,
     List<HistorySegment.Images> images)
     implements Work<Catalogue.Kept> {
+  private static final int MOST_SIZES = 1 << 16;
 
   /** Submits the task for a publication whose edition is not kept whole. */
   static Stage<Catalogue.Kept> submit(FlowContext flow, Catalogue catalogue, long number) {
@@ -119,9 +120,16 @@ record Rewind(
       if (members > 0) {
         changed.add(new EntitySize(LastingId.ofKey(first.key()), members));
       }
+      if (changed.size() > MOST_SIZES) {
+        changed = new ArrayList<>(largestOf(changed));
+      }
     }
     changed.addAll(sizes.values());
-    return EntityCensus.sum(List.of(new EntityCensus(0, 0, changed))).largest();
+    return largestOf(changed);
+  }
+
+  private static List<EntitySize> largestOf(List<EntitySize> sizes) {
+    return EntityCensus.sum(List.of(new EntityCensus(0, 0, sizes))).largest();
   }
 
   private LayeredTable over(
