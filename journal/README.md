@@ -141,6 +141,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [rounds-at-full-size](rounds-at-full-size.md) | The same for a round's entities and publication | |
 | [the-waits-of-a-rounds-job](the-waits-of-a-rounds-job.md) | A test counts a round's waits in a row, and the job has fewer | |
 | [asking-the-holders](asking-the-holders.md) | A round's entities and publication leave old segments and indexes to their holders, and wait once for a probe | |
+| [a-reader-of-fresh-changes](a-reader-of-fresh-changes.md) | Reading just published records takes a few fan-outs | |
 | [a-dump-by-its-changes](a-dump-by-its-changes.md) | The indexes tell which rows a dump has moved; why small changes cannot pass it | |
 
 ## The catalogue

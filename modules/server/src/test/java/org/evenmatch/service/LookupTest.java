@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -39,11 +38,6 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.RandomCatalog;
 import org.evenmatch.match.StoredResult;
-import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.Query;
-import org.evenmatch.metadata.batch.BatchesAround;
-import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.OlderManifests;
@@ -60,12 +54,10 @@ class LookupTest {
   private final MemoryFiles files = new MemoryFiles();
   private final FileWork.Runner runner = FileWork.Runner.here(files);
   private final List<Batch> batches = new ArrayList<>();
-  private final List<Integer> batchesSent = new CopyOnWriteArrayList<>();
-  private final JobSnapshot records = new JobSnapshot(new Leader(), "job");
+  private final LeaderOfBatches leader = new LeaderOfBatches(batches);
+  private final JobSnapshot records = new JobSnapshot(leader, "job");
 
   @TempDir private Path scratch;
-
-  private long compactions;
 
   static IntStream seeds() {
     return IntStream.range(0, 16);
@@ -378,7 +370,7 @@ class LookupTest {
 
     assertThat(values("s0:1", "s1:1", "s2:1", "t:1", "t:2", "u:1"))
         .isEqualTo(Map.of("s0:1", "old", "s1:1", "new", "t:2", "new"));
-    assertThat(batchesSent).containsExactlyInAnyOrder(1, 2, 2, 2, 1, 0);
+    assertThat(leader.batchesSent).containsExactlyInAnyOrder(1, 2, 2, 2, 1, 0);
   }
 
   @Test
@@ -394,10 +386,10 @@ class LookupTest {
     for (int batch = 0; batch < 5; batch++) {
       assertThat(values("z" + batch)).isEqualTo(Map.of("z" + batch, "last"));
     }
-    assertThat(batchesSent).hasSize(2);
+    assertThat(leader.batchesSent).hasSize(2);
 
     add(null, false, new Row("z0", "as if moved"));
-    compactions++;
+    leader.compactions++;
     assertThat(values("z0")).isEqualTo(Map.of("z0", "as if moved"));
   }
 
@@ -408,7 +400,7 @@ class LookupTest {
     }
 
     assertThat(values("s:z0")).isEqualTo(Map.of("s:z0", "last"));
-    assertThat(batchesSent).singleElement().matches(count -> count < 70);
+    assertThat(leader.batchesSent).singleElement().matches(count -> count < 70);
   }
 
   private FileWork.Runner counting(AtomicLong fetched) {
@@ -480,25 +472,5 @@ class LookupTest {
         "job",
         new StoredResult(job, spec, new Outcomes(spec.model()), null, manifest, null, 0),
         records);
-  }
-
-  private final class Leader implements Metadata {
-    @Override
-    public <R> R submit(Command<R> command) {
-      throw new AssertionError("a look-up changes nothing");
-    }
-
-    @Override
-    public <R> R query(Query<R> query) {
-      if (query instanceof CountCompactions) {
-        return query.answerType().cast(compactions);
-      }
-      List<Batch> sent =
-          batches.stream()
-              .filter(batch -> !(query instanceof BatchesAround some) || some.decides(batch))
-              .toList();
-      batchesSent.add(sent.size());
-      return query.answerType().cast(new Snapshot(sent));
-    }
   }
 }
