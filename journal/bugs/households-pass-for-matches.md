@@ -12,6 +12,7 @@
 | two lists of the same customers | name, birthday, town | telephone, customer number |
 
 **Fix.** `train` refuses both, and names the fields. The caller states the missing fact, with `--labels` or with `may_change: true` on those comparisons.
+A tester found that it also refused a file which fixes their `else` at 0 or more, as files before `may_change` could. That states the same, and now passes.
 
 **Test.** `EngineTrainingTest.dataWithoutDuplicatesIsRefusedUnlessItsFieldsMayChange`.
 

@@ -243,6 +243,11 @@ class EngineTrainingTest extends TrainingFixture {
     String stated = JOB.replaceAll("field: (first|born),", "$0 may_change: true,");
     assertThat(engine.train(stated).warnings())
         .anyMatch(text -> text.contains("disagree on 'first'"));
+
+    String free = JOB.replaceAll("field: (first|born),", "$0 fixed_else: true, else: 0,");
+    assertThat(engine.train(free).warnings()).anyMatch(text -> text.contains("disagree on"));
+    assertThatThrownBy(() -> engine.train(free.replace("else: 0", "else: -2")))
+        .hasMessageContaining("disagree on 'first', 'born'");
   }
 
   @Test

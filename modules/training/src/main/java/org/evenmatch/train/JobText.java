@@ -86,6 +86,13 @@ final class JobText {
     return comparisons.get(comparison).flag("may_change");
   }
 
+  /** Whether the file says that disagreement in a comparison does not rule a match out. */
+  boolean allowsDisagreement(int comparison) {
+    int otherwise = model.comparisons().get(comparison).levels().size();
+    return mayChange(comparison)
+        || (isFixed(comparison, otherwise) && weight(comparison, otherwise) >= 0);
+  }
+
   boolean isVeto(int comparison, int level) {
     return isFixed(comparison, level) && weight(comparison, level) <= MARKED_VETO;
   }

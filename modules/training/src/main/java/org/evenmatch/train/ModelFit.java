@@ -227,7 +227,7 @@ final class ModelFit {
     double[][] matching = count(p -> matches[p]);
     List<String> fields =
         IntStream.range(0, matching.length)
-            .filter(c -> mayPartRelatives(c, matching[c]) && !text.mayChange(c))
+            .filter(c -> mayPartRelatives(c, matching[c]) && !text.allowsDisagreement(c))
             .mapToObj(c -> "'" + field(c) + "'")
             .toList();
     if (!fields.isEmpty()) {
