@@ -20,8 +20,16 @@ final class ChangeTurns {
 
   /** An upload, and what it changes. */
   record Change(String upload, String dataset, @Nullable String source) {
+    private static final String OVERRIDE = "override ";
+
+    static Change ofOverride(String dataset, @Nullable String source, String key) {
+      return new Change(OVERRIDE + dataset + "/" + source + "/" + key, dataset, source);
+    }
+
+    /** Overrides are too short to wait for each other. */
     boolean concerns(Change other) {
       return !upload.equals(other.upload)
+          && !(upload.startsWith(OVERRIDE) && other.upload.startsWith(OVERRIDE))
           && dataset.equals(other.dataset)
           && (source == null || other.source == null || source.equals(other.source));
     }

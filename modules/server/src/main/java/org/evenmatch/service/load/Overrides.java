@@ -174,7 +174,7 @@ public final class Overrides {
     return new TableReceipt(dataset, rows.size(), Objects.requireNonNull(answer.added()), removed);
   }
 
-  /** One that is overtaken gets a turn, so that steady loads cannot keep its repeats out. */
+  /** It takes turns with the loads of its sources, so that neither can keep the other out. */
   private ChangeOverrides.Answer submit(Caller caller, ChangeOverrides change, Stream<String> ids) {
     List<String> sources =
         ids.map(id -> id.substring(0, Math.max(0, id.indexOf(':'))))
@@ -185,23 +185,17 @@ public final class Overrides {
         sources.size() > MOST_SOURCES || sources.contains("") ? List.of() : sources;
     List<UploadTurn> turns =
         UnlessOvertaken.eachOf(named).stream()
-            .map(
-                source ->
-                    new UploadTurn(
-                        cluster,
-                        new ChangeTurns.Change(
-                            "override %s/%s/%s".formatted(change.dataset(), source, change.key()),
-                            change.dataset(),
-                            source)))
+            .map(source -> ChangeTurns.Change.ofOverride(change.dataset(), source, change.key()))
+            .map(each -> new UploadTurn(cluster, each))
             .toList();
     try {
-      ChangeOverrides.Answer answer =
-          caller.submit(metadata, change.dataset(), ChangeOverrides.SOURCE, change, named);
-      turns.forEach(UploadTurn::end);
-      return answer;
+      turns.forEach(UploadTurn::giveWay);
+      return caller.submit(metadata, change.dataset(), ChangeOverrides.SOURCE, change, named);
     } catch (Overtaken later) {
       turns.forEach(turn -> turn.keepFrom(later.position()));
       throw later;
+    } finally {
+      turns.forEach(UploadTurn::close);
     }
   }
 

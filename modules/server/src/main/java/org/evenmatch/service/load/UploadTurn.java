@@ -73,9 +73,20 @@ final class UploadTurn implements AutoCloseable {
     var _ = ask(position, false);
   }
 
-  /** Ends the turn, even if another node has asked for it. */
-  void end() {
-    var _ = ask(null, true);
+  /**
+   * Waits for the turns of uploads, for a change that is no upload. One that has a turn from an
+   * earlier attempt goes first, as those may wait for it.
+   */
+  void giveWay() {
+    long start = System.nanoTime();
+    while (true) {
+      Answer answer = ask(null, false);
+      hasTurn = answer.hasTurn();
+      if (hasTurn || !answer.waits() || Threads.passed(LONGEST_WAIT, start)) {
+        return;
+      }
+      Threads.sleep(GLANCE);
+    }
   }
 
   private void renew() {
@@ -97,7 +108,7 @@ final class UploadTurn implements AutoCloseable {
   public void close() {
     closed.complete(true);
     if (hasTurn && !keeps) {
-      end();
+      var _ = ask(null, true);
     }
   }
 }

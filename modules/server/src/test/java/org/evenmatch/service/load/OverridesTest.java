@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +23,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.batch.ChangeOverrides;
@@ -226,6 +232,33 @@ class OverridesTest extends DatasetsFixture {
     assertThat(current()).hasSize(7);
     datasets.load(
         "d", beforeOverride, ReadOptions.DEFAULT.withSource("y"), null, csv("id,v\n1,v\n"), null);
+  }
+
+  @Test
+  void anOverrideWaitsForADumpsTurnUnlessItHasItsOwn() {
+    Deque<UploadTurn.Answer> answers = new ArrayDeque<>();
+    List<Integer> standing = new ArrayList<>();
+    Cluster node = cluster.add("p");
+    InvocationHandler leader =
+        (_, method, arguments) -> {
+          if (!method.getName().equals("callLeader")) {
+            return method.invoke(node, arguments);
+          }
+          standing.add(overrides.list("d").size());
+          return answers.remove();
+        };
+    Object asking =
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Cluster.class}, leader);
+    overrides = new Overrides((Cluster) asking, files, (_, _, _, _) -> List.of());
+    UploadTurn.Answer free = new UploadTurn.Answer(false, false);
+
+    answers.addAll(List.of(new UploadTurn.Answer(true, false), free));
+    change(new Caller("a", datasets.position()), Action.APART, 0, 1);
+    answers.addAll(List.of(new UploadTurn.Answer(true, true), free));
+    change(new Caller("b", datasets.position()), Action.APART, 0, 2);
+
+    // The first asks twice before it applies. The second asks once, and then ends its turn.
+    assertThat(standing).containsExactly(0, 0, 1, 2);
   }
 
   @Test
