@@ -10,8 +10,8 @@
 It refused a new library that searches before its first load. And it protected nothing, as a library could load an empty file into any data set.
 
 **Fix.** A credential names its data sets. `SourceCaller.admit` checks the data set of every path and of every export, so `serve` and `sync` are covered too.
-Without `--dataset`, `credentials add` takes those that have the source, and is refused if none does. Taking a cluster's only data set would be a guess. An older credential may use the data sets that have its source.
+Without `--dataset`, `credentials add` takes those that have the source, or else [the cluster's only one](new-library-gets-no-credential.md). An older credential gets the same at its first use.
 
 **Test.** `RightsTest.aLibraryIsAdmittedToNoRouteOfAnotherDataSet`, and `SourceCredentialsIT.aLibraryUsesOnlyTheDataSetsOfItsCredential`.
 
-**Cost.** An older credential of a source without records must be made anew. A request with an older credential, or for an export, takes one more query.
+**Cost.** Among several data sets, an older credential of a source without records must be made anew. A request for an export takes one more query.

@@ -81,7 +81,7 @@ final class CredentialsCommand {
         names = "--dataset",
         paramLabel = "NAME",
         description =
-            "A data set that it may use. May be repeated. Default: those that have the source now.")
+            "A data set that it may use. May be repeated. Default: those that have the source, or else the only one.")
     private List<String> datasets = new ArrayList<>();
 
     @Option(
@@ -121,6 +121,7 @@ final class CredentialsCommand {
             folder, Credentials.load(own.authority(), own.certificate(), own.key()));
       }
       String sha256 = Credentials.load(folder, Role.SOURCE).sha256();
+      String scope;
       try (Client client = connection.client()) {
         new ChangeSender(client)
             .apply(
@@ -128,6 +129,7 @@ final class CredentialsCommand {
                     .with("source", source)
                     .with("sha256", sha256)
                     .with("dataset", datasets));
+        scope = scopeOf(sha256, client);
       }
       // The listed nodes may all have left the cluster.
       List<String> learned =
@@ -140,9 +142,23 @@ final class CredentialsCommand {
               Stream.concat(own.addresses().stream(), learned.stream()).distinct().toList())
           .write(file);
       Display.note(
-          "Added the credential %s. Give its holder the folder %s.".formatted(sha256, folder));
+          "Added the credential %s, for %s. Give its holder the folder %s."
+              .formatted(sha256, scope, folder));
       System.out.println(file);
       return 0;
+    }
+
+    private String scopeOf(String sha256, Client client) {
+      List<String> names =
+          client
+              .json(ApiCall.get("credentials").with("source", source))
+              .path("credentials")
+              .valueStream()
+              .filter(each -> each.path("sha256").asString().equals(sha256))
+              .flatMap(each -> each.path("datasets").valueStream())
+              .map(JsonNode::asString)
+              .toList();
+      return names.isEmpty() ? "the cluster's first data set" : String.join(", ", names);
     }
   }
 

@@ -18,25 +18,12 @@ public final class CredentialTable {
    * One registered certificate.
    *
    * @param sha256 of its DER form, in lower-case hexadecimal
-   * @param datasets those that it may use. Null before format 8, for those that hold its source.
+   * @param datasets those that it may use. Null until {@code SettleCredential} has found them.
    */
   public record Entry(
       String source,
       String sha256,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> datasets) {}
-
-  /** Whether a data set holds a source. */
-  public record Holds(String dataset, String source) implements Query<Boolean> {
-    @Override
-    public Boolean read(ClusterState state) {
-      return !state.datasets().batches(dataset).ownOf(source).isEmpty();
-    }
-
-    @Override
-    public Class<Boolean> answerType() {
-      return Boolean.class;
-    }
-  }
 
   /**
    * Reads the entries in the order of their sources. A null fits every entry. A suspended

@@ -17,6 +17,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.member.SettleCredential;
 import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.rpc.TlsRpc;
@@ -35,6 +36,8 @@ final class SourceCaller {
   private final Metadata metadata;
   private final String sha256;
   private final String source;
+
+  /** Null while the cluster has no data set, so that a library can load the first. */
   private final @Nullable List<String> datasets;
 
   private SourceCaller(Cluster cluster, CredentialTable.Entry credential) {
@@ -50,9 +53,19 @@ final class SourceCaller {
     if (sha256 == null) {
       return null;
     }
+    Metadata metadata = cluster.get().metadata();
     return new SourceCaller(
         cluster.get(),
-        find(cluster.get().metadata(), sha256).orElseThrow(HttpFailure::unregistered));
+        find(metadata, sha256)
+            .flatMap(entry -> settled(metadata, entry))
+            .orElseThrow(HttpFailure::unregistered));
+  }
+
+  private static Optional<CredentialTable.Entry> settled(
+      Metadata metadata, CredentialTable.Entry entry) {
+    return entry.datasets() != null
+        ? Optional.of(entry)
+        : Stream.of(metadata.submit(new SettleCredential(entry.sha256()))).findFirst();
   }
 
   /**
@@ -106,9 +119,7 @@ final class SourceCaller {
   }
 
   private boolean mayUse(String dataset) {
-    return datasets == null
-        ? metadata.query(new CredentialTable.Holds(dataset, source))
-        : datasets.contains(dataset);
+    return datasets == null || datasets.contains(dataset);
   }
 
   /** The route answers for an export that has lapsed. */

@@ -87,7 +87,7 @@ paths:
                 properties:
                   credentials:
                     type: array
-                    items: {type: object, properties: {source: {type: string}, sha256: {type: string}, datasets: {type: array, items: {type: string}, description: "Missing for a credential from before 0.8.0, which may use the data sets that have its source."}}}
+                    items: {type: object, properties: {source: {type: string}, sha256: {type: string}, datasets: {type: array, items: {type: string}, description: "Missing until the first use of a credential that is older than 0.8.0, or than the first data set."}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addCredential
@@ -99,7 +99,7 @@ paths:
       parameters:
         - {name: source, in: query, required: true, schema: {type: string}}
         - {name: sha256, in: query, required: true, description: "Of the certificate's DER form, in hexadecimal.", schema: {type: string}}
-        - {name: dataset, in: query, description: "The data sets that it may use from now on. Default: those that have the source now.", schema: {type: array, items: {type: string}}}
+        - {name: dataset, in: query, description: "The data sets that it may use from now on. Default: those that have the source, or else the only one.", schema: {type: array, items: {type: string}}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:

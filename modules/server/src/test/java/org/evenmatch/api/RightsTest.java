@@ -15,8 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.IOUtils;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
+import org.evenmatch.metadata.BatchInfo;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ConfirmBatch;
 import org.evenmatch.metadata.member.ChangeCredentials;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -65,6 +72,11 @@ class RightsTest extends RouteFixture {
     address = serve(routes.stream().map(each -> each.answeredBy(_ -> 1)).toArray(Route[]::new));
     Credentials holder = registered(fake);
     HttpClient library = http(holder);
+    Upload upload = new Upload(UploadIds.of(1, "k"), "catalog", "k", "a");
+    Batch empty = new Batch("own", false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    StagedBatch staged = new StagedBatch(upload, empty, false, 100, 0, 0, List.of());
+    fake.submit(new BeginUpload(upload, "own", false));
+    fake.submit(new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 1, false));
 
     for (List<String> datasets : Arrays.asList(List.of("catalog"), null)) {
       fake.submit(new ChangeCredentials("revoke" + datasets, "own", null, true)).orThrow();

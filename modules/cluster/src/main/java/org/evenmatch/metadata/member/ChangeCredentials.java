@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.RequestKind;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * after a revocation that found nothing.
  *
  * @param sha256 null to revoke all of the source's certificates
- * @param datasets those that the certificate may use, or none for those that hold its source now;
- *     null for a revocation, and before format 8
+ * @param datasets those that the certificate may use, or none for the default; null for a
+ *     revocation, and before format 8
  */
 public record ChangeCredentials(
     String key,
@@ -62,17 +61,14 @@ public record ChangeCredentials(
   }
 
   private int add(ClusterState state, String certificate) {
-    List<String> allowed = datasets;
+    List<String> allowed =
+        datasets != null && datasets.isEmpty()
+            ? SettleCredential.defaultDatasets(state, source)
+            : datasets;
     if (allowed != null && allowed.isEmpty()) {
-      allowed =
-          state.datasets().names().stream()
-              .filter(name -> new CredentialTable.Holds(name, source).read(state))
-              .toList();
-      if (allowed.isEmpty()) {
-        throw Failure.badInput(
-            "no data set has the source %s yet, so name the ones that its credential may use with --dataset"
-                .formatted(source));
-      }
+      throw Failure.badInput(
+          "none of the cluster's data sets has the source %s yet, so name the ones that its credential may use with --dataset"
+              .formatted(source));
     }
     int count = state.credentials().add(source, certificate);
     if (allowed != null) {
