@@ -305,7 +305,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [the-day-on-real-machines](the-day-on-real-machines.md) | What a round costs when nearly no file is local, and when machines are lost | |
 | [the-leaders-cost-of-a-round](the-leaders-cost-of-a-round.md) | What the leader of a large cluster did for each round, and no longer does | |
 | [after-a-loss](after-a-loss.md) | Voters rehearse rounds, and a silent node is healed before it counts as down | |
-| [a-night-and-day-on-1000-machines](a-night-and-day-on-1000-machines.md) | On the 500 that were to be had, every checked answer is right and both times are missed; a scan for a warning is replaced | |
+| [a-night-and-day-on-1000-machines](a-night-and-day-on-1000-machines.md) | On the 500 that were to be had, every checked answer is right and both times are missed; a scan for a warning is replaced | Its figures, by [where-500-machines-wait](where-500-machines-wait.md) |
 | [where-500-machines-wait](where-500-machines-wait.md) | The job and the day on 270 and 500 machines, before and after the mends, and what still stands in the way | |
 | [cost-of-the-first-night](cost-of-the-first-night.md) | A full job with its tables beside 0.7.0, and what each change gains | |
 | [where-the-time-goes](where-the-time-goes.md) | Whether the machines of a whole night compute or wait, and what the tables cost there | |

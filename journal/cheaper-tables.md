@@ -51,7 +51,7 @@ Records whose keys go first keep their tables for the end, which [saves disk](sc
 ## On real machines
 
 With these changes and others, three jobs on 270 other machines took 38.6, 38.3 and 26.5 s, and a worker sent 580 to 684 MB. In the third, the cores were 85% busy from second 6 on, so only fewer bytes can gain more.
-The logs led to two more changes, which have not been timed.
+The logs led to two more changes. With them, [500 machines](where-500-machines-wait.md#the-full-job) took 29.5 to 32.5 s, for 33.3 to 34.7 without any.
 
 **`rows` had started beside the gathering,** to use its idle cores. The copies stretched that barrier from 1.5 s to between 3.6 and 5.8, so `rows` now waits for it.
 

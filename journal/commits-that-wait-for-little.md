@@ -41,7 +41,7 @@ If a delegate is silent for 0.4 s, its nodes are asked through the others.
 
 ## Measured
 
-**None of this was timed on real machines, and the local runs show no gain.** They had 180,000 records on nine nodes that shared four cores of a busy machine, with 10 changes a second. Every checked answer was right.
+**Real machines ran this only [together with other changes](where-500-machines-wait.md), and the local runs show no gain.** They had 180,000 records on nine nodes that shared four cores of a busy machine, with 10 changes a second. Every checked answer was right.
 Cells give the median wait and the slowest 1%, in seconds, of single runs. In the run with 3.4 s, two pauses fell into one change's rounds, beside a compaction and an archive.
 
 | fault | before | after |

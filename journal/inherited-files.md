@@ -27,3 +27,16 @@ Damage leads to the flow's fallback, and anything else waits.
 
 An order's first round verifies what it takes over from a user's job. Its later rounds do not: damage can come at any time and shows only to a read, so no round can both exclude it and cost as little as its change.
 Such a round gives no wrong answer. A read of the file fails, its holders give it up, and the next round runs in full. `ChainChecksTest` keeps the case as a known issue.
+
+## Measured
+
+Commits deb7e8a85 and 90b7710ce ran in turn, three times each, with 3.6 million records on five local nodes. The later one verifies inherited files and checks temporary ones, among other fixes. The first load, job and publication did not change.
+
+| seconds | before | after |
+| --- | --- | --- |
+| a later job | 0.70 to 0.95 | 0.89 to 0.97 |
+| its `publish` | 1.0 to 1.1 | 1.1 to 1.4 |
+| the first repeated dump | 3.5 to 4.1 | 5.1 to 5.5 |
+| the second | 2.7 to 3.1 | 3.0 to 3.1 |
+
+The dump's loss was that of `CheckedTable`, which now checks by the line. In one process and without parsing, 3.6 million rows take it 1.6 to 2.0 s, for 2.6 to 3.2 before and 1.4 to 1.6 unchecked.

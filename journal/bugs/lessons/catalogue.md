@@ -55,4 +55,5 @@ Entries:
 [renaming-counts-as-churn](../renaming-counts-as-churn.md),
 [churn-guard-ignores-todays-records](../churn-guard-ignores-todays-records.md),
 [trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md),
-[undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md).
+[undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md),
+[small-publications-use-up-the-anchors](../small-publications-use-up-the-anchors.md).

@@ -23,3 +23,4 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [A refused key took another file, and a repeat got another refusal](../refusal-binds-only-the-same-request.md)
 - [A saved load exited 2](../saved-load-exits-2.md)
 - [A given-up change landed across an override](../given-up-change-lands-across-an-override.md)
+- [Steady overrides kept a dump out](../overrides-keep-a-dump-out.md)

@@ -53,4 +53,5 @@ Entries:
 [forgetting-answers-walks-all-sources](../forgetting-answers-walks-all-sources.md),
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),
 [zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md),
-[one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md).
+[one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md),
+[new-library-gets-no-credential](../new-library-gets-no-credential.md).
