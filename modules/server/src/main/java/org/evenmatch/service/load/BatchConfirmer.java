@@ -208,10 +208,7 @@ final class BatchConfirmer {
   /** Confirms what it can of a bundle. */
   BundleOutcome confirmBundle(
       Upload upload, Map<String, StagedBatch> bySource, @Nullable Long position) {
-    List<StagedBatch> located = List.copyOf(bySource.values());
-    Function<FileRef, FileRef> live = onLiveNodes(located.stream().map(StagedBatch::batch));
-    List<StagedBatch> staged =
-        located.stream().map(each -> each.with(each.batch().withFiles(live), List.of())).toList();
+    List<StagedBatch> staged = List.copyOf(bySource.values());
     List<CurrentBatches> queries =
         staged.stream().map(each -> BatchCounter.query(each, isChecked(each))).toList();
     List<CurrentBatches.Answer> before =
@@ -222,7 +219,7 @@ final class BatchConfirmer {
             COUNTS_AT_ONCE,
             i -> counted(staged.get(i), queries.get(i), before.get(i), position));
     ConfirmBundle bundle =
-        new ConfirmBundle(upload, counted.stream().flatMap(Optional::stream).toList());
+        new ConfirmBundle(upload, onLiveNodes(counted.stream().flatMap(Optional::stream).toList()));
     Map<String, BatchReceipt> receipts = new ConcurrentHashMap<>();
     Map<String, String> refusals = new ConcurrentHashMap<>();
     try {
@@ -373,6 +370,21 @@ final class BatchConfirmer {
   /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
   private Function<FileRef, FileRef> onLiveNodes(Stream<Batch> batches) {
     return copiesOnLiveNodes(batches.flatMap(batch -> batch.files().stream()));
+  }
+
+  /** The same for a bundle, whose counts may have taken long too. */
+  private List<ConfirmBatch> onLiveNodes(List<ConfirmBatch> bundle) {
+    Function<FileRef, FileRef> live = onLiveNodes(bundle.stream().map(it -> it.staged().batch()));
+    return bundle.stream()
+        .map(
+            it ->
+                new ConfirmBatch(
+                    it.staged().with(it.staged().batch().withFiles(live), List.of()),
+                    it.position(),
+                    it.info(),
+                    it.countedAt(),
+                    it.exact()))
+        .toList();
   }
 
   private Function<FileRef, FileRef> copiesOnLiveNodes(Stream<FileRef> files) {

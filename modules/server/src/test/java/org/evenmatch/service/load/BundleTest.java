@@ -13,9 +13,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
@@ -53,6 +56,22 @@ class BundleTest extends DatasetsFixture {
     assertThat(current()).isEqualTo(Map.of("a:1", "old", "a:9", "old", "b:1", "z"));
     datasets.drop("d", caller("drop"));
     eventually(() -> collect() == 0);
+  }
+
+  @Test
+  void theCopiesAreConfirmedAfterTheCountsAsAHolderMayDieDuringThem() throws IOException {
+    load("a", false, "1,old\n9,old");
+    AtomicLong readBefore = new AtomicLong(-1);
+    UnaryOperator<List<FileRef>> restore =
+        refs -> {
+          readBefore.set(files.bytesRead());
+          return refs;
+        };
+    datasets = node("e", new Datasets.Storage(files, files::sink, restore, this::sound));
+    long atStart = files.bytesRead();
+
+    assertThat(bundle(caller("k"), null, "a=1,x\n2,y", "b=1,z")).containsOnlyKeys("a", "b");
+    assertThat(files.bytesRead()).isGreaterThan(atStart).isEqualTo(readBefore.get());
   }
 
   @Test
