@@ -21,8 +21,8 @@ Promise 3 demands only that each kept file has its copies on nodes that have jus
 | Files that no round keeps, if healing began before the commit asked | their share of the bytes | Those of users' runs come last. |
 | With zones, a walk over all placements under the state's lock | | The index remembers those that lie in one zone. |
 
-The evidence is as strict as before: a call counts only if it began no earlier than the round, and in the last 2 s, and a second of silence overrides it.
-A logged run's calls must have begun with its commit. While it waits for healing, it now accepts answers of up to 2 s, as a round does.
+A round's evidence is as strict as before: a call counts only if it began no earlier than the round, and in the last 2 s, and a second of silence overrides it.
+A logged run's calls must have begun with its commit. While it waits for healing, it accepts answers of up to 2 s, as a round does, and [afterwards it calls a new roll](bugs/commit-rests-on-old-confirmations.md).
 
 An order is late after 1 s and its bytes' time at 5 MB/s. The last quarter is late sooner, after 0.25 s and twice the median of the others. A node still has one urgent order, and a file three at most, so overload adds little.
 

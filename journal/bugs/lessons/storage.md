@@ -25,6 +25,8 @@ Entries:
 [checkpoint-readable-by-other-users](../checkpoint-readable-by-other-users.md),
 [checkpoint-stays-on-removed-node](../checkpoint-stays-on-removed-node.md),
 [commit-leaves-input-short](../commit-leaves-input-short.md),
+[commit-rests-on-old-confirmations](../commit-rests-on-old-confirmations.md),
+[bundle-is-confirmed-on-a-dead-holder](../bundle-is-confirmed-on-a-dead-holder.md),
 [dead-disk-is-never-healed](../dead-disk-is-never-healed.md),
 [failed-reads-count-as-lost-files](../failed-reads-count-as-lost-files.md),
 [job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md),

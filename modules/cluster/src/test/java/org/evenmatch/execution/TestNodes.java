@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
@@ -52,8 +54,14 @@ public final class TestNodes implements AutoCloseable {
 
   public volatile Runnable beforeRead = () -> {};
 
+  /** Hears of each step by which a commit makes sure of copies, before the store takes it. */
+  public volatile Consumer<String> beforeStep = _ -> {};
+
   /** Whether the holders of inherited files answer a commit, which then restores none. */
   public volatile boolean holdersAnswer;
+
+  /** Whether they also verify those files, which the commit otherwise reads. */
+  public volatile boolean holdersVerify;
 
   /** The files whose copies a commit has made sure of. */
   public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
@@ -172,6 +180,7 @@ public final class TestNodes implements AutoCloseable {
 
         @Override
         public List<FileRef> save(Map<FileRef, byte[]> contents) {
+          beforeStep.accept("save");
           contents.forEach((file, content) -> disk.require(content.length));
           contents.forEach(files::put);
           return List.copyOf(contents.keySet());
@@ -179,10 +188,29 @@ public final class TestNodes implements AutoCloseable {
       };
     }
 
+    @Override
+    public void callRoll(String run) {
+      beforeStep.accept("roll");
+    }
+
+    @Override
+    public List<FileRef> unverified(List<FileRef> inherited) {
+      beforeStep.accept("verify");
+      return holdersVerify ? List.of() : inherited;
+    }
+
+    @Override
+    public List<FileRef> afterHealing(Supplier<List<FileRef>> search) {
+      List<FileRef> left = search.get();
+      beforeStep.accept("healed");
+      return left;
+    }
+
     /** It cannot tell, so all are, unless the test says otherwise. */
     @Override
     public List<FileRef> endangered(
         Collection<String> kept, List<String> pins, List<String> round) {
+      beforeStep.accept("search");
       if (holdersAnswer) {
         return List.of();
       }

@@ -242,12 +242,12 @@ final class DurableFlowContext implements FlowContext {
               needed.clear();
               needed.addAll(own);
               requireHolders(own);
-              List<FileRef> atOnce =
-                  storing(() -> steps.confirmAtOnce(commit, List.of())).orElse(null);
+              List<FileRef> atOnce = storing(() -> steps.confirmAtOnce(commit)).orElse(null);
               if (atOnce != null) {
                 return atOnce;
               }
-              needed.addAll(leader.files.afterHealing(() -> steps.endangered(commit)));
+              var _ = leader.files.afterHealing(() -> steps.endangered(commit));
+              needed.addAll(steps.endangeredNow(commit));
               requireHolders(needed);
               return storing(() -> steps.files.restore(needed)).subList(0, own.size());
             });

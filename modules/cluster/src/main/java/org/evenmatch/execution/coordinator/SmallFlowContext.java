@@ -125,7 +125,10 @@ final class SmallFlowContext implements FlowContext {
   /** False if files lack copies or may be damaged, which takes waiting and perhaps a fallback. */
   private boolean commitAtOnce(Flow.Commit commit) {
     phase("commit");
-    Optional<List<FileRef>> saved = steps.confirmAtOnce(commit, steps.toVerify(commit));
+    if (!leader.files.unverified(steps.toVerify(commit)).isEmpty()) {
+      return false;
+    }
+    Optional<List<FileRef>> saved = steps.confirmAtOnce(commit);
     saved.ifPresent(files -> steps.commit(commit, Map.of(), files));
     return saved.isPresent();
   }

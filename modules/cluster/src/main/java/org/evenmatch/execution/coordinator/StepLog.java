@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -49,6 +50,9 @@ final class StepLog implements AutoCloseable {
 
   /** The decision that holds {@link RunKey#play}, so that the next leader finds the partitions. */
   static final String PLAY = "play";
+
+  /** If a commit's new files take so much longer than its roll, it looks at the roll again. */
+  private static final Duration SLOW_SAVE = Duration.ofMillis(500);
 
   final RunKey key;
   final UnsavedFiles files;
@@ -247,30 +251,39 @@ final class StepLog implements AutoCloseable {
         inherited(commit), List.of(key.id()), List.of(deferred ? round : commitsRoll()));
   }
 
-  /** A logged run may have lasted long, so only calls since its commit began count for it. */
+  /** The same, but for a logged run no earlier call counts. */
+  List<FileRef> endangeredNow(Flow.Commit commit) {
+    if (!deferred) {
+      leader.files.callRoll(commitsRoll());
+    }
+    return endangered(commit);
+  }
+
   private String commitsRoll() {
     return key.id() + " commit";
   }
 
   /**
-   * Has the run's own files saved or confirmed, beside the search for endangered ones.
+   * Has the run's own files saved or confirmed, beside the search for endangered ones. No wait may
+   * come between this and the commit, as a holder could die in it.
    *
-   * @param unread inherited files that a holder must yet verify
-   * @return them with their holders, or empty if inherited files lack copies or may be damaged
+   * @return them with their holders, or empty if inherited files lack copies
    */
-  Optional<List<FileRef>> confirmAtOnce(Flow.Commit commit, List<FileRef> unread) {
+  Optional<List<FileRef>> confirmAtOnce(Flow.Commit commit) {
     FutureTask<List<FileRef>> saving = new FutureTask<>(() -> files.saveOrRestore(own(commit)));
     Thread.startVirtualThread(saving);
     try {
-      boolean isRead = leader.files.unverified(unread).isEmpty();
-      if (!deferred) {
-        leader.files.callRoll(commitsRoll());
-      }
-      boolean isSafe = isRead && endangered(commit).isEmpty();
+      boolean isSafe = endangeredNow(commit).isEmpty();
       // A slow node may answer the roll while it confirms the new files.
-      boolean mayChange = isRead && !saving.isDone();
-      return Optional.of(Waits.result(saving))
-          .filter(_ -> isSafe || (mayChange && endangered(commit).isEmpty()));
+      boolean mayChange = !saving.isDone();
+      long searchedAt = System.nanoTime();
+      List<FileRef> saved = Waits.result(saving);
+      if (Threads.passed(SLOW_SAVE, searchedAt)) {
+        isSafe = endangeredNow(commit).isEmpty();
+      } else if (mayChange && !isSafe) {
+        isSafe = endangered(commit).isEmpty();
+      }
+      return isSafe ? Optional.of(saved) : Optional.empty();
     } finally {
       saving.cancel(true);
     }
