@@ -36,6 +36,7 @@ The day's figures are the median wait, and where the slowest 1% begins, in secon
 
 All jobs had the generator's count of pairs. For *after*, the 2.4 million pairs of 30 records equalled a brute force. Its 210,000 look-ups, the entities of 10,500 matches and the last versions of 11,765 changed records were right.
 A full job then had the last round's histogram of 333,461,354,490 pairs, and the same best pairs and entities for 500 changed records. We did not check the day of *before*, or the scores of `match`.
+Since then, [a commit looks at its holders again](bugs/commit-rests-on-old-confirmations.md) after a slow save or healing. That has not been timed.
 
 ## The full job
 
@@ -126,6 +127,16 @@ Five local nodes show little. Commit 0ea68709, which has most changes, ran in tu
 | the same: processor seconds | 211, 214, 214 | 232, 213, 241 |
 
 Eight seconds are too short to show whether a backlog grows. Nothing was done for that rate, or for `match` on five nodes.
+
+`benchmarks/cost.py --unchecked` compared commit ccfe6408 in the same way, with each input on 16 cores. The first run of five fields before was cut off by our time limit. Only the disk differs clearly, so the new checksum of each load does not show either.
+
+| the nodes' processor seconds | before | ccfe6408 |
+| --- | --- | --- |
+| 450,000 MARC records: the load | 23.3, 20.1, 21.2 | 20.7, 19.0, 20.5 |
+| their job | 58.0, 51.1, 48.4 | 53.9, 53.6, 53.0 |
+| 1.8 million records of five fields: the load | 12.0, 10.5, 11.6 | 11.2, 11.9, 12.6 |
+| their job | 38.0, 34.8 | 36.8, 37.0, 37.8 |
+| their peak disk, MB | 1,243 | 1,089 |
 
 ## Wrong guesses
 

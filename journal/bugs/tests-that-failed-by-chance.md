@@ -14,7 +14,7 @@ A second reader found more by reading, of which none has been seen to fail.
 
 | test | assumption | fix |
 | --- | --- | --- |
-| `FollowIT` | A new base is ready before the next change, and each test ends within 180 s. | It counts the jobs before the base starts and after the rules change, and has the usual limit of 10 minutes. It no longer counts them after the undo. |
+| `FollowIT` | A new base is ready before the next change, and each test ends within 180 s. | It counts the jobs before the base starts and after the rules change. Its limit of 180 s stays, as its longest test took 63 s on an overloaded machine. It no longer counts them after the undo. |
 | `RotationIT`, `OperationsIT`, `OutsideAuthorityTest` | A handshake or a start takes under 1.5 to 5 s. | Longer waits. `RotationIT` now also demands the refusal's cause. |
 | `MergedIT`, `GatewayIT` | One look finds a state that changes by itself. | They wait for it. |
 | `RollingUpgradeIT` | A request is admitted within a second. | It sends more than the sockets hold. |
