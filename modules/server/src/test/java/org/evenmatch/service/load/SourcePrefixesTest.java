@@ -2,9 +2,11 @@ package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.Map;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,15 @@ class SourcePrefixesTest extends DatasetsFixture {
       assertThat(current())
           .isEqualTo(Map.of("crm:1", "a", "crm:2", "mended", "crm:3", "new", "crm:crm:4", "odd"));
     }
+  }
+
+  @Test
+  @KnownIssue(value = "only a batch's lowest and highest id show an export", failsAt = "refusal")
+  void anExportWithNewIdsAroundItsOwnIsRefusedToo() throws IOException {
+    plainly(datasets, "crm", false, "1,a\n");
+    assertThat(catchThrowable(() -> plainly(datasets, "crm", false, "2,new\ncrm:1,a\nz,new\n")))
+        .as("refusal")
+        .isNotNull();
   }
 
   @Test
