@@ -17,6 +17,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.member.DefaultDatasets;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state behind its lock, and the form of the log entries that change it. */
@@ -43,6 +44,9 @@ final class LockedState {
 
   /** Before this format, a drop freed its files at once. */
   private static final int HOLDS_DROPPED = 7;
+
+  /** Before this format, a credential could use every data set. */
+  private static final int BINDS_CREDENTIALS = 8;
 
   private final LogClock clock;
   private @Nullable ClusterState state = ClusterState.empty();
@@ -86,6 +90,9 @@ final class LockedState {
     current.runs().stamp(entry.time());
     current.files().retention().holdWhatIsDropped(entry.format() >= HOLDS_DROPPED);
     current.requests().stamp(entry.format());
+    Runnable settle =
+        entry.format() >= BINDS_CREDENTIALS ? () -> DefaultDatasets.settle(current) : () -> {};
+    settle.run();
     List<CommandOutcome> outcomes = new ArrayList<>();
     for (Command<?> command : commands) {
       outcomes.add(
@@ -94,6 +101,7 @@ final class LockedState {
                 Object result = command.apply(current);
                 return answer ? Wire.encode(result) : new byte[0];
               }));
+      settle.run();
     }
     if (entry.format() >= TRIMS_REQUESTS) {
       current.trimRequests();

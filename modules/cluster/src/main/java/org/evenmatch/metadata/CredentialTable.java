@@ -18,7 +18,7 @@ public final class CredentialTable {
    * One registered certificate.
    *
    * @param sha256 of its DER form, in lower-case hexadecimal
-   * @param datasets those that it may use. Null until {@code SettleCredential} has found them.
+   * @param datasets those that it may use. Null until the cluster has a data set.
    */
   public record Entry(
       String source,
@@ -98,6 +98,11 @@ public final class CredentialTable {
   /** Says which data sets a registered certificate may use from now on. */
   public void allow(String sha256, List<String> names) {
     datasets.put(sha256, names);
+  }
+
+  /** Whether every certificate has its data sets. */
+  public boolean allNameDatasets() {
+    return datasets.size() == sources.size();
   }
 
   /** Removes one certificate of a source, or for null all, and returns their number. */

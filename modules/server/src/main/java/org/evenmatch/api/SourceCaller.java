@@ -17,7 +17,6 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.member.SettleCredential;
 import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.rpc.TlsRpc;
@@ -53,19 +52,9 @@ final class SourceCaller {
     if (sha256 == null) {
       return null;
     }
-    Metadata metadata = cluster.get().metadata();
     return new SourceCaller(
         cluster.get(),
-        find(metadata, sha256)
-            .flatMap(entry -> settled(metadata, entry))
-            .orElseThrow(HttpFailure::unregistered));
-  }
-
-  private static Optional<CredentialTable.Entry> settled(
-      Metadata metadata, CredentialTable.Entry entry) {
-    return entry.datasets() != null
-        ? Optional.of(entry)
-        : Stream.of(metadata.submit(new SettleCredential(entry.sha256()))).findFirst();
+        find(cluster.get().metadata(), sha256).orElseThrow(HttpFailure::unregistered));
   }
 
   /**
@@ -97,14 +86,11 @@ final class SourceCaller {
     route.rights().requireOpen(source);
     String dataset = variables.get("dataset");
     ApiRequest admitted =
-        new ApiRequest(withOwnKey(request), untilRevoked(body), running, route, variables, source);
+        new ApiRequest(
+            withOwnKey(request), untilRevoked(body, dataset), running, route, variables, source);
     route.rights().require(admitted, source);
-    if (dataset != null && !mayUse(dataset)) {
-      throw new HttpFailure(
-          403,
-          Failure.badInput(
-              "this credential is not for the data set %s; 'credentials add --dataset' makes one that is"
-                  .formatted(dataset)));
+    if (dataset != null && !mayUse(datasets, dataset)) {
+      throw notFor(dataset);
     }
     String export = variables.getOrDefault("export", admitted.optional("export"));
     if (export != null && !mayRead(export)) {
@@ -118,14 +104,22 @@ final class SourceCaller {
     return admitted;
   }
 
-  private boolean mayUse(String dataset) {
+  private static HttpFailure notFor(String dataset) {
+    return new HttpFailure(
+        403,
+        Failure.badInput(
+            "this credential is not for the data set %s; 'credentials add --dataset' makes one that is"
+                .formatted(dataset)));
+  }
+
+  private static boolean mayUse(@Nullable List<String> datasets, String dataset) {
     return datasets == null || datasets.contains(dataset);
   }
 
   /** The route answers for an export that has lapsed. */
   private boolean mayRead(String export) {
     try {
-      return mayUse(metadata.query(new GetRun(export)).dataset());
+      return mayUse(datasets, metadata.query(new GetRun(export)).dataset());
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;
@@ -156,15 +150,15 @@ final class SourceCaller {
     return Stream.of(metadata.query(new CredentialTable.Find(null, sha256))).findFirst();
   }
 
-  /** Otherwise a load could be held open, and finished long after a revocation. */
-  private InputStream untilRevoked(InputStream body) {
+  /** Otherwise a load could be held open, and finished long after its right has ended. */
+  private InputStream untilRevoked(InputStream body, @Nullable String dataset) {
     return new ProxyInputStream(body) {
       private long checked = System.nanoTime();
 
       @Override
       protected void afterRead(int count) throws IOException {
         if (System.nanoTime() - checked > RECHECK.toNanos()) {
-          requireRegistered();
+          requireRight(metadata, sha256, source, dataset);
           checked = System.nanoTime();
         }
       }
@@ -172,10 +166,16 @@ final class SourceCaller {
   }
 
   /** Fails as a broken connection does, so that no reader takes it for a bad record. */
-  private void requireRegistered() throws IOException {
+  static void requireRight(
+      Metadata metadata, String sha256, String source, @Nullable String dataset)
+      throws IOException {
     try {
-      if (find(metadata, sha256).filter(entry -> entry.source().equals(source)).isEmpty()) {
-        throw new IOException(HttpFailure.unregistered());
+      CredentialTable.Entry entry =
+          find(metadata, sha256)
+              .filter(it -> it.source().equals(source))
+              .orElseThrow(() -> new IOException(HttpFailure.unregistered()));
+      if (dataset != null && !mayUse(entry.datasets(), dataset)) {
+        throw new IOException(notFor(dataset));
       }
     } catch (Failure unknown) {
       throw new IOException(unknown);

@@ -62,9 +62,7 @@ public record ChangeCredentials(
 
   private int add(ClusterState state, String certificate) {
     List<String> allowed =
-        datasets != null && datasets.isEmpty()
-            ? SettleCredential.defaultDatasets(state, source)
-            : datasets;
+        datasets != null && datasets.isEmpty() ? DefaultDatasets.of(state, source) : datasets;
     if (allowed != null && allowed.isEmpty()) {
       throw Failure.badInput(
           "none of the cluster's data sets has the source %s yet, so name the ones that its credential may use with --dataset"
