@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Address;
@@ -305,7 +306,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   @Override
   public Votes votes() {
-    return callPatiently(LeaderLifecycle.VOTES, new Rpc.Nothing());
+    return callPatiently(LeaderLifecycle.VOTES, () -> new Rpc.Nothing());
   }
 
   @Override
@@ -347,14 +348,19 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     return replica().filter(RaftReplica::voting).map(replica -> replica.state()::read);
   }
 
-  private <Q, A> A callPatiently(Operation<Q, A> operation, Q request) {
-    return callLeader(operation, request, METADATA_TIMEOUT);
+  private <Q, A> A callPatiently(Operation<Q, A> operation, Supplier<Q> request) {
+    return callLeaderWith(operation, request, METADATA_TIMEOUT);
   }
 
   @Override
   public <Q, A> A callLeader(Operation<Q, A> operation, Q request, Duration timeout) {
+    return callLeaderWith(operation, () -> request, timeout);
+  }
+
+  private <Q, A> A callLeaderWith(
+      Operation<Q, A> operation, Supplier<Q> request, Duration timeout) {
     try {
-      return link.call(operation, request, timeout);
+      return link.callWith(operation, request, timeout);
     } catch (Failure failure) {
       String trouble = trouble();
       if (failure.kind() != Failure.Kind.NOT_NOW || trouble.isEmpty()) {

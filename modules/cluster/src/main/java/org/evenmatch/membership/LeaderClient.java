@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.Ancestry;
@@ -210,16 +211,23 @@ public final class LeaderClient {
 
   /** Calls the leader, and again after each NOT_NOW failure until the time is up. */
   public <Q, A> A call(Operation<Q, A> operation, Q request, Duration timeout) {
+    return callWith(operation, () -> request, timeout);
+  }
+
+  /** The same with a request that is made anew for each try. */
+  public <Q, A> A callWith(Operation<Q, A> operation, Supplier<Q> requests, Duration timeout) {
     long start = System.nanoTime();
     AtomicReference<LeaderRef> tried = new AtomicReference<>(known);
     return Retry.call(
         timeout,
-        () ->
-            callOnce(
-                tried.updateAndGet(_ -> known),
-                operation,
-                request,
-                timeout.minus(Threads.since(start))),
+        () -> {
+          Q request = requests.get();
+          return callOnce(
+              tried.updateAndGet(_ -> known),
+              operation,
+              request,
+              timeout.minus(Threads.since(start)));
+        },
         (_, pause) -> awaitNewer(tried.get(), pause));
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import java.util.function.Supplier;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Command;
@@ -30,6 +31,11 @@ public record LeadersMetadata(Leadership term) implements Metadata {
       @Override
       public <R> R submit(Command<R> command) {
         return current(usual).submit(command);
+      }
+
+      @Override
+      public <R> R submit(Command<R> command, Supplier<Command<R>> again) {
+        return current(usual).submit(command, again);
       }
 
       @Override

@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.rename.Renaming;
@@ -21,6 +22,11 @@ public record RenamingChange(
     List<Renaming> steps, Map<String, String> overridden, long seen, @Nullable List<Long> ends) {
   public Stream<FileRef> files() {
     return steps.stream().flatMap(step -> step.files().stream());
+  }
+
+  public RenamingChange withFiles(Function<FileRef, FileRef> located) {
+    return new RenamingChange(
+        steps.stream().map(step -> step.withFiles(located)).toList(), overridden, seen, ends);
   }
 
   /** Whether it takes back just these steps. */

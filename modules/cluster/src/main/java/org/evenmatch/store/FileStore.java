@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +37,9 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.RecentTimes;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Vitals;
+import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.reference.FindUnreferenced;
 import org.evenmatch.metadata.reference.SwapReferences;
@@ -179,6 +182,11 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
   }
 
   @Override
+  public BooleanSupplier watchNodes() {
+    return nodes.watch();
+  }
+
+  @Override
   public void callRoll(String run) {
     enforcer.callRoll(run, cluster.storage());
   }
@@ -242,7 +250,13 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
    */
   @Override
   public List<FileRef> restore(List<FileRef> files) {
-    return FileLookup.updated(files, enforcer.restore(files));
+    List<FileRef> current = files;
+    BooleanSupplier lost;
+    do {
+      lost = watchNodes();
+      current = FileLookup.updated(current, enforcer.restore(current));
+    } while (lost.getAsBoolean());
+    return current;
   }
 
   /**
@@ -252,11 +266,40 @@ public final class FileStore implements LeaderFiles, AutoCloseable {
    */
   public boolean swap(SwapReferences swap) {
     confirmCopies(swap);
-    return cluster.metadata().submit(swap);
+    return keeping(swap).submit(swap);
+  }
+
+  /** The metadata for a command with a confirmed swap, which it confirms again before a repeat. */
+  public Metadata keeping(SwapReferences swap) {
+    Metadata usual = cluster.metadata();
+    return new Metadata() {
+      @Override
+      public <R> R submit(Command<R> command) {
+        return usual.submit(
+            command,
+            () -> {
+              confirmCopies(swap);
+              return command;
+            });
+      }
+
+      @Override
+      public <R> R query(Query<R> query) {
+        return usual.query(query);
+      }
+    };
   }
 
   /** The first half of {@link #swap}, for a caller that submits the swap inside another command. */
   public void confirmCopies(SwapReferences swap) {
+    BooleanSupplier lost;
+    do {
+      lost = watchNodes();
+      confirmOnce(swap);
+    } while (lost.getAsBoolean());
+  }
+
+  private void confirmOnce(SwapReferences swap) {
     List<String> kept = swap.puts().stream().flatMap(put -> put.files().stream()).toList();
     List<String> pins =
         swap.puts().stream()

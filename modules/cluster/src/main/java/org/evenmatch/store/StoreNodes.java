@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 
@@ -117,6 +119,15 @@ final class StoreNodes {
   boolean looksDurable(FileRef file) {
     return policy()
         .isDurable(file.holders().stream().filter(it -> isUp(it) && takesFiles(it)).toList());
+  }
+
+  /** See {@link LeaderFiles#watchNodes}. */
+  BooleanSupplier watch() {
+    List<Peer> before = cluster.peers();
+    return () ->
+        !cluster.peers().equals(before)
+            && before.stream()
+                .anyMatch(it -> it.up() && it.member().stores() && !isUp(it.member().id()));
   }
 
   /** Sends a node to the back of the line for a while. */

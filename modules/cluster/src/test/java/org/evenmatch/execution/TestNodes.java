@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -62,6 +64,9 @@ public final class TestNodes implements AutoCloseable {
 
   /** Whether they also verify those files, which the commit otherwise reads. */
   public volatile boolean holdersVerify;
+
+  /** How many storage nodes have gone down, as the store sees it. */
+  public final AtomicInteger losses = new AtomicInteger();
 
   /** The files whose copies a commit has made sure of. */
   public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
@@ -186,6 +191,12 @@ public final class TestNodes implements AutoCloseable {
           return List.copyOf(contents.keySet());
         }
       };
+    }
+
+    @Override
+    public BooleanSupplier watchNodes() {
+      int before = losses.get();
+      return () -> losses.get() > before;
     }
 
     @Override

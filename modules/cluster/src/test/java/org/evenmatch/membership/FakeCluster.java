@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.ClusterState;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class FakeCluster implements AutoCloseable {
   /** Runs on a thread that has just been given the peers. */
   public volatile Runnable afterPeers = () -> {};
+
+  /** Whether the first try of a command that is made anew for each try gets lost. */
+  public volatile boolean losesFirstTries;
 
   /** The ids of the nodes that have a copy of the state. */
   public final Set<String> voters = ConcurrentHashMap.newKeySet();
@@ -286,6 +290,11 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public <R> R submit(Command<R> command) {
       return FakeCluster.this.submit(command);
+    }
+
+    @Override
+    public <R> R submit(Command<R> command, Supplier<Command<R>> again) {
+      return submit(losesFirstTries ? again.get() : command);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.evenmatch.files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The file store, as the leader of runs uses it. */
@@ -56,6 +57,14 @@ public interface LeaderFiles extends RunFiles {
       }
       doubtful = unverified(doubtful.subList(1, doubtful.size()));
     }
+  }
+
+  /**
+   * Tells from now on whether a storage node has gone down since. Whoever confirms copies asks this
+   * last, and begins again if so: a holder may have answered and then died in a later wait.
+   */
+  default BooleanSupplier watchNodes() {
+    return () -> false;
   }
 
   /** Starts to find out which nodes answer, as a run begins. */

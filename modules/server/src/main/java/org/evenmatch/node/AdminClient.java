@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FormatVersion;
@@ -248,8 +249,8 @@ public final class AdminClient {
     return new RemoteMetadata(
         new RemoteMetadata.Leader() {
           @Override
-          public <Q, A> A call(Operation<Q, A> operation, Q request) {
-            return calls.call(address, operation, request, ANSWER.multipliedBy(2));
+          public <Q, A> A call(Operation<Q, A> operation, Supplier<Q> request) {
+            return calls.call(address, operation, request.get(), ANSWER.multipliedBy(2));
           }
         });
   }
@@ -279,12 +280,12 @@ public final class AdminClient {
     }
   }
 
-  private <Q, A> A callLeader(Operation<Q, A> operation, Q request) {
+  private <Q, A> A callLeader(Operation<Q, A> operation, Supplier<Q> request) {
     return Retry.call(
         ELECTION,
         () -> {
           String leader = awaitLeader().leader().orElseThrow().self().member().address();
-          return calls.call(leader, operation, request, ELECTION);
+          return calls.call(leader, operation, request.get(), ELECTION);
         });
   }
 }

@@ -242,19 +242,30 @@ final class DurableFlowContext implements FlowContext {
               needed.clear();
               needed.addAll(own);
               requireHolders(own);
-              List<FileRef> atOnce = storing(() -> steps.confirmAtOnce(commit)).orElse(null);
-              if (atOnce != null) {
-                return atOnce;
-              }
-              var _ = leader.files.afterHealing(() -> steps.endangered(commit));
-              needed.addAll(steps.endangeredNow(commit));
-              requireHolders(needed);
-              return storing(() -> steps.files.restore(needed)).subList(0, own.size());
+              return storing(() -> steps.confirmAtOnce(commit))
+                  .orElseGet(() -> confirmAfterHealing(commit, own, needed));
             });
     steps.commit(
         commit,
         steps.isDeferred() ? Map.of() : sizes,
         confirmed.stream().filter(unlogged()).toList());
+  }
+
+  /** Returns the run's own files with their holders. The list ends as all that needed copies. */
+  private List<FileRef> confirmAfterHealing(
+      Flow.Commit commit, List<FileRef> own, List<FileRef> needed) {
+    List<FileRef> confirmed = own;
+    BooleanSupplier lost;
+    do {
+      var _ = leader.files.afterHealing(() -> steps.endangered(commit));
+      lost = leader.files.watchNodes();
+      needed.clear();
+      needed.addAll(confirmed);
+      needed.addAll(steps.endangeredNow(commit));
+      requireHolders(needed);
+      confirmed = storing(() -> steps.files.restore(needed)).subList(0, own.size());
+    } while (lost.getAsBoolean());
+    return confirmed;
   }
 
   /** Tells the run's own files that the log does not know. */

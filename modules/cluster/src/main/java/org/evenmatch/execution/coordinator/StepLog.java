@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -267,9 +268,11 @@ final class StepLog implements AutoCloseable {
    * Has the run's own files saved or confirmed, beside the search for endangered ones. No wait may
    * come between this and the commit, as a holder could die in it.
    *
-   * @return them with their holders, or empty if inherited files lack copies
+   * @return them with their holders, or empty if inherited files lack copies or a node has just
+   *     gone down
    */
   Optional<List<FileRef>> confirmAtOnce(Flow.Commit commit) {
+    BooleanSupplier lost = leader.files.watchNodes();
     FutureTask<List<FileRef>> saving = new FutureTask<>(() -> files.saveOrRestore(own(commit)));
     Thread.startVirtualThread(saving);
     try {
@@ -283,7 +286,7 @@ final class StepLog implements AutoCloseable {
       } else if (mayChange && !isSafe) {
         isSafe = endangered(commit).isEmpty();
       }
-      return isSafe ? Optional.of(saved) : Optional.empty();
+      return isSafe && !lost.getAsBoolean() ? Optional.of(saved) : Optional.empty();
     } finally {
       saving.cancel(true);
     }

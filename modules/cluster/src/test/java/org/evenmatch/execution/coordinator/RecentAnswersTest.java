@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.execution.TestNodes;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A holder may die while a commit waits, so the commit must ask after each long wait. */
 @Timeout(120)
@@ -94,6 +97,21 @@ class RecentAnswersTest {
     commit(_ -> new Flow.Commit(true, List.of(file)), parent.id());
 
     assertThat(ended).containsSubsequence("healed", "roll", "search");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitSearchesAgainUntilNoNodeHasGoneDownMeanwhile(boolean small) {
+    AtomicInteger searches = new AtomicInteger();
+    nodes.beforeStep =
+        step -> {
+          if (step.equals("search") && searches.incrementAndGet() <= 5) {
+            nodes.losses.incrementAndGet();
+          }
+        };
+    commit(new OneFile(small));
+
+    assertThat(searches).hasValueGreaterThan(5);
   }
 
   /** Until then, the commit has not begun to time the save. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.evenmatch.base.Failure;
@@ -14,6 +15,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.restore.Restoration;
 import org.evenmatch.store.FileStore;
 
@@ -73,8 +75,12 @@ public final class Restores {
 
   /** Installs the backup, once every holder has confirmed its copies. */
   public void finish(String id, boolean credentials) {
-    var _ = store.restore(arrived(id));
-    cluster.metadata().submit(new Restoration.Finish(id, credentials));
+    Supplier<Command<Boolean>> finish =
+        () -> {
+          var _ = store.restore(arrived(id));
+          return new Restoration.Finish(id, credentials);
+        };
+    cluster.metadata().submit(finish.get(), finish);
   }
 
   private List<FileRef> arrived(String id) {

@@ -121,7 +121,7 @@ final class CatalogueLog {
         stored = read(dataset)) {
       StoredCatalogue.Next next = confirm(stored, prepared.apply(stored.toChange(cluster)), clock);
       SwapReferences swap = stored.swapFor(next, cluster.id());
-      if (cluster.metadata().submit(entry.apply(next.catalogue().latest().number(), swap))) {
+      if (store.keeping(swap).submit(entry.apply(next.catalogue().latest().number(), swap))) {
         return;
       }
     }
@@ -138,8 +138,7 @@ final class CatalogueLog {
       }
       // The old id must still tell the next publication that the cluster has gone back.
       SwapReferences swap = stored.swapFor(next, Objects.requireNonNull(stored.cluster()));
-      store.confirmCopies(swap);
-      if (cluster.metadata().submit(swap)) {
+      if (store.swap(swap)) {
         return;
       }
     }
@@ -225,7 +224,7 @@ final class CatalogueLog {
           case "revert", "drop" -> new BesideOrder(change.dataset, true, entry);
           default -> entry;
         };
-    return change.caller.submit(cluster.metadata(), entry.scope(), null, command).receipt();
+    return change.caller.submit(store.keeping(swap), entry.scope(), null, command).receipt();
   }
 
   /** The log decides between attempts under one key, of which some may not be refused. */

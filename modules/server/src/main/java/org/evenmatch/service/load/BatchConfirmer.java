@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
@@ -172,21 +174,28 @@ final class BatchConfirmer {
             count.effect(),
             count.renamed() == null ? List.of() : count.renamed().steps());
       }
-      Batch batch = count.batch().withFiles(onLiveNodes(Stream.of(count.batch())));
-      RenamingChange renaming = renamer.change(staged, count.renamed(), this::copiesOnLiveNodes);
-      boolean completed = batch.rows() > staged.batch().rows() || renaming != null;
+      RenamingChange renaming = renamer.change(staged, count.renamed());
+      boolean completed = count.batch().rows() > staged.batch().rows() || renaming != null;
+      boolean mustBeExact =
+          exact || renaming != null || (count.effect() != null && recounts < wanted);
+      List<String> unknown = ids == null ? List.of() : named(ids);
       ConfirmBatch.Answer answer =
-          metadata.submit(
-              new ConfirmBatch(
-                  staged.with(
-                      completed ? staged.batch() : batch, ids == null ? List.of() : named(ids)),
-                  caller.position(),
-                  info(staged, count),
-                  count.before().position(),
-                  exact || renaming != null || (count.effect() != null && recounts < wanted),
-                  caller.implied(),
-                  completed ? batch : null,
-                  renaming));
+          submit(
+              Stream.concat(
+                  count.batch().files().stream(),
+                  renaming == null ? Stream.empty() : renaming.files()),
+              live -> {
+                Batch batch = count.batch().withFiles(live);
+                return new ConfirmBatch(
+                    staged.with(completed ? staged.batch() : batch, unknown),
+                    caller.position(),
+                    info(staged, count),
+                    count.before().position(),
+                    mustBeExact,
+                    caller.implied(),
+                    completed ? batch : null,
+                    renaming == null ? null : renaming.withFiles(live));
+              });
       if (answer.receipt() != null) {
         return answer.receipt();
       }
@@ -218,12 +227,15 @@ final class BatchConfirmer {
             IntStream.range(0, staged.size()).boxed().toList(),
             COUNTS_AT_ONCE,
             i -> counted(staged.get(i), queries.get(i), before.get(i), position));
-    ConfirmBundle bundle =
-        new ConfirmBundle(upload, onLiveNodes(counted.stream().flatMap(Optional::stream).toList()));
+    List<ConfirmBatch> bundle = counted.stream().flatMap(Optional::stream).toList();
     Map<String, BatchReceipt> receipts = new ConcurrentHashMap<>();
     Map<String, String> refusals = new ConcurrentHashMap<>();
     try {
-      receipts.putAll(metadata.submit(bundle).receipts());
+      receipts.putAll(
+          submit(
+                  bundle.stream().flatMap(it -> it.staged().batch().files().stream()),
+                  live -> new ConfirmBundle(upload, withFiles(bundle, live)))
+              .receipts());
     } catch (Failure failure) {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
@@ -231,10 +243,7 @@ final class BatchConfirmer {
       // After any other refusal, each gets its final answer when it is loaded alone.
       if (Refusals.isFull(failure)) {
         Parallel.map(
-            bundle.batches().stream()
-                .filter(ConfirmBatch::grows)
-                .map(ConfirmBatch::staged)
-                .toList(),
+            bundle.stream().filter(ConfirmBatch::grows).map(ConfirmBatch::staged).toList(),
             REFUSALS_AT_ONCE,
             each -> {
               String source = Objects.requireNonNull(each.batch().source());
@@ -367,14 +376,8 @@ final class BatchConfirmer {
         .toList();
   }
 
-  /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
-  private Function<FileRef, FileRef> onLiveNodes(Stream<Batch> batches) {
-    return copiesOnLiveNodes(batches.flatMap(batch -> batch.files().stream()));
-  }
-
-  /** The same for a bundle, whose counts may have taken long too. */
-  private List<ConfirmBatch> onLiveNodes(List<ConfirmBatch> bundle) {
-    Function<FileRef, FileRef> live = onLiveNodes(bundle.stream().map(it -> it.staged().batch()));
+  private static List<ConfirmBatch> withFiles(
+      List<ConfirmBatch> bundle, UnaryOperator<FileRef> live) {
     return bundle.stream()
         .map(
             it ->
@@ -387,10 +390,16 @@ final class BatchConfirmer {
         .toList();
   }
 
-  private Function<FileRef, FileRef> copiesOnLiveNodes(Stream<FileRef> files) {
-    Map<String, FileRef> restored =
-        restore.apply(files.distinct().toList()).stream()
-            .collect(Collectors.toMap(FileRef::name, file -> file));
-    return file -> restored.getOrDefault(file.name(), file);
+  /** Makes sure before each try that every copy is on a live node, and names those nodes. */
+  private <R> R submit(
+      Stream<FileRef> files, Function<UnaryOperator<FileRef>, Command<R>> command) {
+    List<FileRef> all = files.distinct().toList();
+    Supplier<Command<R>> confirmed =
+        () -> {
+          Map<String, FileRef> live =
+              restore.apply(all).stream().collect(Collectors.toMap(FileRef::name, file -> file));
+          return command.apply(file -> live.getOrDefault(file.name(), file));
+        };
+    return metadata.submit(confirmed.get(), confirmed);
   }
 }

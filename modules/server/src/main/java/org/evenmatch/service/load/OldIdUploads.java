@@ -2,12 +2,14 @@ package org.evenmatch.service.load;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.publish.OldIds;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.reference.CatalogueNames;
 import org.evenmatch.metadata.reference.KeepOldIds;
@@ -52,9 +54,12 @@ public final class OldIdUploads {
         false,
         (upload, _) -> {
           OldIds read = OldIds.read(file.name(), file.bytes(), storage.sink(upload.id()));
-          List<FileRef> files = storage.restore().apply(read.files());
-          metadata.submit(
-              new KeepOldIds(upload, files, Wire.compress(new OldIds(files, read.rows()))));
+          Supplier<Command<Boolean>> keep =
+              () -> {
+                List<FileRef> files = storage.restore().apply(read.files());
+                return new KeepOldIds(upload, files, Wire.compress(new OldIds(files, read.rows())));
+              };
+          metadata.submit(keep.get(), keep);
           return new Receipt(upload.id(), read.rows());
         });
   }

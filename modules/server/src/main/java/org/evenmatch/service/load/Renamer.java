@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
@@ -18,7 +17,6 @@ import org.evenmatch.dataset.rename.RenamedSource;
 import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.write.ChunkSlots;
 import org.evenmatch.dataset.write.EffectCounter;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.io.FormerIds;
 import org.evenmatch.metadata.Metadata;
@@ -144,17 +142,12 @@ final class Renamer {
    *
    * @param live makes sure that the copies of some files are on live nodes
    */
-  @Nullable RenamingChange change(
-      StagedBatch staged,
-      @Nullable RenamedSource source,
-      Function<Stream<FileRef>, Function<FileRef, FileRef>> live) {
+  @Nullable RenamingChange change(StagedBatch staged, @Nullable RenamedSource source) {
     if (source == null || source.steps().isEmpty()) {
       return null;
     }
-    Function<FileRef, FileRef> located =
-        live.apply(source.steps().stream().flatMap(step -> step.files().stream()));
     List<Long> ends = staged.batch().replaces() ? List.of() : source.newEnds();
-    List<Renaming> steps = source.steps().stream().map(step -> step.withFiles(located)).toList();
+    List<Renaming> steps = source.steps();
     OverriddenIds.Answer named = overridden(staged.upload().dataset(), steps);
     Map<String, String> ids = newIds(steps, named.ids());
     // The decisions that an undo set aside get their id back once a record has freed it.

@@ -75,6 +75,23 @@ class BundleTest extends DatasetsFixture {
   }
 
   @Test
+  void theCopiesAreConfirmedAgainForTheNextLeader() throws IOException {
+    AtomicLong confirmations = new AtomicLong();
+    UnaryOperator<List<FileRef>> restore =
+        refs -> {
+          confirmations.incrementAndGet();
+          return refs;
+        };
+    datasets = node("e", new Datasets.Storage(files, files::sink, restore, this::sound));
+    cluster.losesFirstTries = true;
+
+    load("a", false, "1,old");
+    assertThat(confirmations).hasValue(2);
+    assertThat(bundle(caller("k"), null, "a=1,x", "b=1,z")).containsOnlyKeys("a", "b");
+    assertThat(confirmations).hasValue(4);
+  }
+
+  @Test
   void aBundleFillsSeveralPacks() throws IOException {
     Random random = new Random(1);
     Map<String, String> values = new TreeMap<>();
