@@ -173,6 +173,22 @@ class ArchiveTest {
     states.keySet().forEach(number -> check(states.firstKey(), number));
   }
 
+  @Test
+  void otherFieldsKeepNoEditionWholeAndComeBackWithTheirPublication() {
+    test.load("a", List.of(TestCatalogue.row("a:1", 1, 0)));
+    for (int step = 0; step < 12; step++) {
+      test.replace("b", TestCatalogue.row("b:1", step % 2, step), "note" + step);
+      test.publish(100);
+      note();
+      test.archive(new ArchiveFlow.Limits(4, 2, 100, 10_000, 10_000));
+    }
+
+    assertThat(test.catalogue.archive().anchors()).isEmpty();
+    states.keySet().forEach(number -> check(states.firstKey(), number));
+    assertThat(states.get(3L).merged).anyMatch(row -> row.contains("note2"));
+    revertTo(3);
+  }
+
   private void scoreLatestBy(FileRef table) {
     Catalogue now = test.catalogue;
     Catalogue.Kept kept = now.editions().getFirst();

@@ -2,6 +2,7 @@ package org.evenmatch.catalogue;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.rename.Renaming;
+import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.entity.Books;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.IncrementalEntityFlow;
@@ -37,6 +39,8 @@ import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.table.FoldedLayers;
@@ -102,6 +106,18 @@ final class TestCatalogue {
   void load(@Nullable String source, List<TestSnapshots.Row> rows) {
     batches.add(TestSnapshots.batch(files, scratch, source, false, rows, 10_000));
     rows.forEach(row -> live.compute(row.id(), (_, _) -> row.value()));
+  }
+
+  /** Replaces a source by one record, which has a further field. */
+  void replace(String source, TestSnapshots.Row row, String field) {
+    batches.removeIf(batch -> source.equals(batch.source()));
+    Column value = Column.of(List.of(List.of(row.value())));
+    Column id = Column.of(List.of(List.of(row.id())));
+    try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
+      writer.accept(new RecordChunk(id, Map.of("v", value, field, value), new BitSet()));
+      batches.add(writer.finish(source, true));
+    }
+    live.put(row.id(), row.value());
   }
 
   /** Puts an empty batch with some fields before all others, as a source's dump can. */

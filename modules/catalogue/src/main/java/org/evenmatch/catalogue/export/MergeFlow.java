@@ -179,7 +179,8 @@ public final class MergeFlow implements Flow {
     if (typed) {
       Set<String> lists = known != null ? known : surveyLists(flow, parts);
       output.addLists(lists);
-      output.refuse(((PublishedChoice) choice).retyped(flow.files(), snapshot.fields(), lists));
+      output.refuse(
+          ((PublishedChoice) choice).retyped(flow.files(), Set.copyOf(plan.fields()), lists));
       if (output.isRefused()) {
         return output.commit(flow, 0);
       }

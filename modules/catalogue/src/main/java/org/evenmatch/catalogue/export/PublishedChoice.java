@@ -83,7 +83,8 @@ final class PublishedChoice extends EntityChoice {
   @Override
   List<String> columns(FileSource files, Set<String> fields) {
     TableShape shape = PublishedEntities.open(files, catalogue.editions().getFirst()).shape();
-    return TableShape.inOrder(shape == null ? List.of() : shape.lists().keySet(), fields);
+    // The records of an archived publication lie over those of a later one, with other fields.
+    return List.copyOf(shape == null ? fields : shape.lists().keySet());
   }
 
   /** The fields that are lists in Parquet, or null if the publication has not stored them. */

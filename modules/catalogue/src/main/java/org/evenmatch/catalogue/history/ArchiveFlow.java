@@ -17,7 +17,6 @@ import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedJob;
-import org.evenmatch.catalogue.TableShape;
 import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
@@ -187,11 +186,8 @@ public record ArchiveFlow(
       Catalogue.Kept one, Catalogue.Kept other, FileSource files) {
     PublishedEntities before = PublishedEntities.open(files, one);
     PublishedEntities after = PublishedEntities.open(files, other);
-    TableShape from = before.shape();
-    TableShape to = after.shape();
-    return from != null
-        && to != null
-        && from.lists().keySet().equals(to.lists().keySet())
+    return before.shape() != null
+        && after.shape() != null
         && before.jobFile().equals(after.jobFile())
         && before.renamedIds().table().storedRows() == after.renamedIds().table().storedRows()
         && floor(one, files) == floor(other, files)

@@ -182,16 +182,10 @@ final class GroupCommitter implements AutoCloseable {
 
   /** Null if the store refuses it. Each load then meets that refusal by itself. */
   private @Nullable FileRef store(Upload upload, ByteWriter pack) {
-    if (pack.size() == 0) {
-      return new FileRef("", 0, List.of());
-    }
-    long start = System.nanoTime();
     try {
-      FileRef file = storage.sink(upload.id()).save(pack);
-      // The first holder may have died while a slow one was awaited.
-      return Threads.passed(PATIENCE, start)
-          ? storage.restore().apply(List.of(file)).getFirst()
-          : file;
+      return pack.size() == 0
+          ? new FileRef("", 0, List.of())
+          : storage.sink(upload.id()).save(pack);
     } catch (Failure _) {
       Waits.checkInterrupt();
       return null;

@@ -16,17 +16,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSink;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
-import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,34 +40,6 @@ class SmallLoadsTest extends DatasetsFixture {
   @Override
   Duration cleanerPause() {
     return Duration.ofSeconds(1);
-  }
-
-  private final AtomicInteger holdersAsked = new AtomicInteger();
-  private volatile Duration saving = Duration.ZERO;
-
-  @Override
-  Datasets node(String id, Datasets.Storage storage) {
-    Function<String, FileSink> sinks =
-        owner ->
-            (content, length) -> {
-              Threads.sleep(saving);
-              return storage.sink(owner).save(content, length);
-            };
-    UnaryOperator<List<FileRef>> restore =
-        refs -> {
-          holdersAsked.incrementAndGet();
-          return storage.restore().apply(refs);
-        };
-    return super.node(id, new Datasets.Storage(storage.files(), sinks, restore, storage.sound()));
-  }
-
-  @Test
-  void holdersAreAskedAgainAfterASlowSave() throws IOException {
-    saving = Duration.ofMillis(600);
-    holdersAsked.set(0);
-    send(datasets, "d", new Change("s", List.of("1"), "v"), "k");
-
-    assertThat(holdersAsked).hasPositiveValue();
   }
 
   @BeforeEach
