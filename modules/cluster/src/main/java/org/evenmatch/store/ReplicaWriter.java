@@ -128,6 +128,7 @@ final class ReplicaWriter {
     private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
     private final Map<String, Failure> problems = new LinkedHashMap<>();
     private final Set<String> stored = new HashSet<>();
+    private final Set<String> storedWhileUp = new HashSet<>();
     private final Set<String> lagging = new HashSet<>();
 
     /** The nodes that have the file or are expected to have it soon. */
@@ -155,7 +156,7 @@ final class ReplicaWriter {
       long quietSince = begun;
       try {
         first.forEach(this::add);
-        while (!policy.isDurable(stored)) {
+        while (!isDurable()) {
           addTargets();
           if (tried.size() == stored.size() + problems.size()) {
             throw nodes.tooFewCopies(stored, problems);
@@ -196,6 +197,18 @@ final class ReplicaWriter {
             .filter(attempt -> !attempt.isDone())
             .forEach(attempt -> Thread.startVirtualThread(() -> attempt.cancel(true)));
       }
+    }
+
+    /** A node that has gone down since it stored the file no longer counts. */
+    private boolean isDurable() {
+      for (String node : List.copyOf(storedWhileUp)) {
+        if (!nodes.isUp(node)) {
+          storedWhileUp.remove(node);
+          stored.remove(node);
+          note(new Outcome(node, Failure.notNow("it has gone down"), 0));
+        }
+      }
+      return policy.isDurable(stored);
     }
 
     private void addTargets() {
@@ -239,6 +252,9 @@ final class ReplicaWriter {
       chosen.remove(outcome.node());
       if (outcome.problem() == null) {
         stored.add(outcome.node());
+        if (nodes.isUp(outcome.node())) {
+          storedWhileUp.add(outcome.node());
+        }
         chosen.add(outcome.node());
         hedges.took(outcome.nanos(), size);
         if (!lagging.contains(outcome.node())) {

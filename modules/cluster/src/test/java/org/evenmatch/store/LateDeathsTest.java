@@ -5,7 +5,11 @@ import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.reference.SwapReferences;
@@ -57,6 +61,35 @@ class LateDeathsTest {
 
     assertThat(store.keeping(swap()).submit(swap())).isTrue();
     assertThat(fixture.goodCopies(file)).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aSaveGoesOnIfItsFirstHolderDiesWhileTheOthersAreSlow() {
+    // The fifth node is the second hedge, seconds after the first copy.
+    AtomicReference<String> first = new AtomicReference<>();
+    CompletableFuture<Boolean> died = new CompletableFuture<>();
+    Set<String> syncing = ConcurrentHashMap.newKeySet();
+    for (int number = 0; number < 6; number++) {
+      String node = "n" + number;
+      fixture.beforeSync.put(
+          node,
+          () -> {
+            if (!node.equals("n0")) {
+              first.compareAndSet(null, node);
+            }
+            if (syncing.add(node) && syncing.size() == 5) {
+              fixture.kill(first.get());
+              died.complete(true);
+            }
+            if (!node.equals(first.get())) {
+              died.join();
+            }
+          });
+    }
+
+    FileRef saved = fixture.save("n0", bytes(9));
+
+    assertThat(saved.holders()).hasSizeGreaterThan(2).doesNotContain(first.get());
   }
 
   private void loseOneNowAndOneDuringTheCopying() {
