@@ -45,10 +45,13 @@ class LateDeathsTest {
   }
 
   @Test
-  void soItIsForASwap() {
+  void soItIsForAFileThatASwapInherits() {
+    assertThat(fixture.store("n0").swap(swap())).isTrue();
+    fixture.auditAll();
     loseOneNowAndOneDuringTheCopying();
 
-    assertThat(fixture.store("n0").swap(swap())).isTrue();
+    fixture.store("n0").confirmCopies(swap());
+
     assertThat(fixture.goodCopies(file)).hasSizeGreaterThan(2);
   }
 
