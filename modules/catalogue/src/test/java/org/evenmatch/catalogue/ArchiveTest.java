@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -185,8 +186,9 @@ class ArchiveTest {
 
     assertThat(test.catalogue.archive().anchors()).isEmpty();
     states.keySet().forEach(number -> check(states.firstKey(), number));
-    assertThat(states.get(3L).merged).anyMatch(row -> row.contains("note2"));
+    assertThat(merged(3, TableFormat.CSV, _ -> {}).getFirst()).endsWith(",v,note2");
     revertTo(3);
+    assertThat(merged(13, TableFormat.CSV, _ -> {}).getFirst()).endsWith(",v,note2");
   }
 
   private void scoreLatestBy(FileRef table) {
@@ -398,6 +400,12 @@ class ArchiveTest {
         .forEach(
             test.files, HashSpan.ALL, change -> ids.put(change.id().toString(), change.after()));
     Map<LastingId, Long> times = new HashMap<>();
+    List<String> merged =
+        merged(number, TableFormat.JSONL, then -> times.putAll(times(then, ids.values())));
+    return new State(ids, Set.copyOf(merged), times);
+  }
+
+  private List<String> merged(long number, TableFormat format, Consumer<Catalogue> rewound) {
     Snapshot pinned = test.pinned(test.catalogue.edition(test.catalogue.originOf(number)));
     MergedExport.Stored stored =
         (MergedExport.Stored)
@@ -407,15 +415,12 @@ class ArchiveTest {
                     number,
                     pinned,
                     (then, records) -> {
-                      times.putAll(times(then, ids.values()));
-                      return MergeFlow.ofPublished(
-                          then, records, null, null, List.of(), TableFormat.JSONL);
+                      rewound.accept(then);
+                      return MergeFlow.ofPublished(then, records, null, null, List.of(), format);
                     }));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    Uncheck.run(
-        () ->
-            new MergedExport(test.files, stored, TableFormat.JSONL).write(0, stored.parts(), out));
-    return new State(ids, Set.copyOf(out.toString(StandardCharsets.UTF_8).lines().toList()), times);
+    Uncheck.run(() -> new MergedExport(test.files, stored, format).write(0, stored.parts(), out));
+    return out.toString(StandardCharsets.UTF_8).lines().toList();
   }
 
   private Map<LastingId, Long> times(Catalogue catalogue, Collection<LastingId> ids) {
