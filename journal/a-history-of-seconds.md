@@ -30,7 +30,7 @@ Every row begins with its publication's number, so segments merge as plain sorte
 
 - `changes` reads the segments in between. `published --publication N` takes them back from a later table of records while it streams. Neither needs a run, or an image.
 - `merged`, `find`, `match` and `revert --to` need an edition. `Rewind` writes the images as one layer over the nearest later whole edition, and the old records as batches over its snapshot.
-- An edition stays whole, as an *anchor*, where images cannot do: before a publication of over 20,000 changes, a revert, a renaming, new rules, new fields or other common values. A [spare one](bugs/small-publications-use-up-the-anchors.md) also stays every 200,000 changes, which shortens a rewind.
+- An edition stays whole, as an *anchor*, where images cannot do: before a publication of over 20,000 changes, a revert, a renaming, new rules or other common values. A [spare one](bugs/small-publications-use-up-the-anchors.md) also stays every 200,000 changes, which shortens a rewind.
 - Each anchor is listed in every later log entry. So only the last 500 stay, with the records back to them. That number was not measured.
 - Under `rarer_than`, nearly every edition was at first an anchor, so only minutes of a busy day stayed readable. Keeping each one's table of common values would cost up to 20 MB a publication. The bands that the next one changes are now a fifth image.
 - Images and anchors go after a day. No segment spans much more than a day or a million rows, so `--keep` frees whole segments.

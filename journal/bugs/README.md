@@ -35,7 +35,7 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | New code must not recompute what old code stored. Store the revision that made each value. | `Revisions`, `MarcRevisions` |
 | A job builds on another only if every input that it cannot handle is equal, also an unknown one. | `JobInputs` |
 | A commit keeps no inherited file that nobody can read. | `StepLog` |
-| Copies are confirmed after all long reads, just before the log entry. | `StepLog`, `BatchConfirmer` |
+| Answers age. A confirmation of copies begins again if a node goes down in it, and before each repeat of its command. | `LeaderFiles.watchNodes`, `Metadata.submit` |
 | The bound on a worker's share also holds when it helps others. | `ComparisonQuota` |
 | A fit that has taken look-alikes for duplicates is refused. | `Plausibility`, `LookAlikes` |
 | A fix that parts two look-alikes often parts two copies. Test the opposite case too. | `MarcCase`, with the pairs of `marc-cases.txt` |

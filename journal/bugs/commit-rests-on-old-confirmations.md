@@ -12,4 +12,4 @@ Two more waits of that kind were found by reading. A slow save outlasted the rol
 
 **Cost.** A small run that verifies files saves its own afterwards. A standing order's later rounds verify nothing. A commit that has waited for healing searches once more. None of this was timed.
 
-**Left.** Copies that a commit or a publication makes itself, after its last roll, take time too. A second node that dies in it is noticed only by healing.
+**Left.** Copies that a commit or a publication makes itself, after its last roll, take time too. [That was the next bug](confirmation-counts-a-holder-that-died-in-it.md).

@@ -8,7 +8,7 @@ After the upgrade, a credential that only reads, as that of a Z39.50 server does
 **Cause.** The default was the data sets that have the source, and nothing else.
 
 **Fix.** If none has the source, the default is the cluster's only data set, and the command names it. Among several, it still asks for `--dataset`.
-A credential that is older than the first data set, or than 0.8.0, gets its default at its first use, through `SettleCredential`. While the cluster is empty, it may load the first data set.
+A credential that is older than the first data set, or than 0.8.0, got its default at its first use, which was [the next bug](early-credential-takes-another-data-set.md). While the cluster is empty, it may load the first data set.
 
 **What lost.** Finding the default at each request needs no log entry, but opens another data set once the catalogue is dropped.
 Taking only a data set that a library has created is stricter, but refuses the usual case, in which the operator has loaded the catalogue.

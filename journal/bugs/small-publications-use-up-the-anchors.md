@@ -13,4 +13,4 @@ By calculation, some 1,200 changes a second would do the same without any large 
 
 **Cost.** One more publication's images for every 200,000 changes. A log entry can list 1,000 anchors in place of 500. Above 100 million changes a day, reading an old publication takes longer; we have not timed that.
 
-A publication that gives the data set a new field, or takes one away, also needs an anchor. The manual had not named it among the large ones, and now does.
+A publication that gives the data set a new field, or takes one away, [needed an anchor too](a-new-field-uses-up-an-anchor.md).

@@ -56,4 +56,5 @@ Entries:
 [churn-guard-ignores-todays-records](../churn-guard-ignores-todays-records.md),
 [trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md),
 [undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md),
-[small-publications-use-up-the-anchors](../small-publications-use-up-the-anchors.md).
+[small-publications-use-up-the-anchors](../small-publications-use-up-the-anchors.md),
+[a-new-field-uses-up-an-anchor](../a-new-field-uses-up-an-anchor.md).

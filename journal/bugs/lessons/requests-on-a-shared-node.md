@@ -54,4 +54,5 @@ Entries:
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),
 [zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md),
 [one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md),
-[new-library-gets-no-credential](../new-library-gets-no-credential.md).
+[new-library-gets-no-credential](../new-library-gets-no-credential.md),
+[early-credential-takes-another-data-set](../early-credential-takes-another-data-set.md).

@@ -45,4 +45,5 @@ Entries:
 [flipped-bit-in-an-upload-is-confirmed](../flipped-bit-in-an-upload-is-confirmed.md),
 [read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md),
 [healing-never-reaches-the-node-with-room](../healing-never-reaches-the-node-with-room.md),
-[healing-alternates-between-two-hanging-disks](../healing-alternates-between-two-hanging-disks.md).
+[healing-alternates-between-two-hanging-disks](../healing-alternates-between-two-hanging-disks.md),
+[confirmation-counts-a-holder-that-died-in-it](../confirmation-counts-a-holder-that-died-in-it.md).
