@@ -57,4 +57,6 @@ Entries:
 [trim-resets-the-churn-guard](../trim-resets-the-churn-guard.md),
 [undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md),
 [small-publications-use-up-the-anchors](../small-publications-use-up-the-anchors.md),
-[a-new-field-uses-up-an-anchor](../a-new-field-uses-up-an-anchor.md).
+[a-new-field-uses-up-an-anchor](../a-new-field-uses-up-an-anchor.md),
+[set-harvest-loses-deletions-after-a-revert](../set-harvest-loses-deletions-after-a-revert.md),
+[marc-since-skips-the-upgrade-after-revert-to](../marc-since-skips-the-upgrade-after-revert-to.md).

@@ -89,6 +89,14 @@ public record Catalogue(
       return new Snapshot(Stream.concat(pinned.batches().stream(), over.stream()).toList());
     }
 
+    /**
+     * Whether a release before format 8 published it. Those merged differently, so every entity
+     * counts as changed by the next publication. A revert to such an edition has times of its own.
+     */
+    public boolean isOfEarlierFormat(FileSource files) {
+      return timesFile() == null && PublishedEntities.open(files, this).shape() == null;
+    }
+
     private @Nullable FileRef timesFile() {
       return times == null ? null : times.file();
     }

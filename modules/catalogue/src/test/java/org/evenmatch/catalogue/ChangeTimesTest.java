@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -92,33 +93,8 @@ class ChangeTimesTest {
     TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
     test.load("a", List.of(row("a:1", 1, 0), row("a:2", 2, 0)));
     test.publish(100);
-    Catalogue.Kept kept = test.catalogue.editions().getFirst();
-    CatalogueFile.Edition edition =
-        CatalogueFile.read(test.files, kept.file(), CatalogueFile.Edition.class);
-    FileRef older =
-        new CatalogueFile.Edition(
-                edition.jobFile(),
-                edition.records(),
-                edition.entities(),
-                edition.largest(),
-                edition.index(),
-                true,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null)
-            .save(test.files);
-    test.listed.put(older, edition.files());
-    test.catalogue =
-        new Catalogue(
-            "d",
-            1,
-            test.catalogue.publications(),
-            List.of(new Catalogue.Kept(kept.job(), older, List.of(), null)),
-            Archive.NONE);
+    TableShape shape = test.latest().shape();
+    makeOlder(test);
 
     LastingId left = test.latest().entityOf("a:2").orElseThrow();
     test.load("a", List.of(row("a:1", 1, 1), new TestSnapshots.Row("a:2", null)));
@@ -133,7 +109,72 @@ class ChangeTimesTest {
                 .items())
         .hasSize(2)
         .anyMatch(item -> item.id().equals(left) && item.members() == 0);
-    assertThat(test.catalogue.history(test.files).shapeOf(1)).isEqualTo(edition.shape());
+    assertThat(test.catalogue.history(test.files).shapeOf(1)).isEqualTo(shape);
+  }
+
+  @Test
+  void aSetsDeletionOutlastsARevertToAnEarlierFormat() {
+    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
+    test.load("a", List.of(row("a:1", 1, 0)));
+    test.publish(100);
+    makeOlder(test);
+    test.load("a", List.of(row("a:2", 2, 0)));
+    test.publish(100);
+    LastingId left = test.latest().entityOf("a:2").orElseThrow();
+    test.become(test.catalogue.revert(null, null, 0));
+    long reverted = test.catalogue.latest().time();
+    test.load("a", List.of(new TestSnapshots.Row("a:2", null)));
+    test.publish(100);
+
+    assertThat(
+            new EntityListing(test.files, test.latest(), test.catalogue.changeTimes(test.files))
+                .list(new EntityListing.Selection(reverted, Long.MAX_VALUE, "a"), Long.MIN_VALUE, 9)
+                .items())
+        .anyMatch(item -> item.id().equals(left) && item.members() == 0);
+  }
+
+  @Test
+  void aRevertOfAnEarlierFormatChangesEveryEntityToo() {
+    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
+    for (int id = 1; id <= 2; id++) {
+      test.load("a", List.of(row("a:" + id, id, 0)));
+      test.publish(100);
+    }
+    makeOlder(test);
+    test.revertTo(1);
+
+    assertThat(test.catalogue.changeTimes(test.files).floor())
+        .isEqualTo(test.catalogue.latest().time());
+  }
+
+  /** Takes from all editions what format 8 has added. */
+  private static void makeOlder(TestCatalogue test) {
+    List<Catalogue.Kept> editions = new ArrayList<>();
+    for (Catalogue.Kept kept : test.catalogue.editions()) {
+      CatalogueFile.Edition edition =
+          CatalogueFile.read(test.files, kept.file(), CatalogueFile.Edition.class);
+      FileRef older =
+          new CatalogueFile.Edition(
+                  edition.jobFile(),
+                  edition.records(),
+                  edition.entities(),
+                  edition.largest(),
+                  edition.index(),
+                  true,
+                  null,
+                  null,
+                  null,
+                  null,
+                  null,
+                  null,
+                  null)
+              .save(test.files);
+      test.listed.put(older, edition.files());
+      editions.add(new Catalogue.Kept(kept.job(), older, kept.withdrawals(), null));
+    }
+    Catalogue now = test.catalogue;
+    test.catalogue =
+        new Catalogue("d", now.lastNumber(), now.publications(), editions, Archive.NONE);
   }
 
   @Test

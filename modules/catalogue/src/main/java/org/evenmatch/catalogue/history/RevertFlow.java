@@ -165,9 +165,11 @@ public record RevertFlow(
             : new CatalogueFile.Shapes(PublishedEntities.open(files, latest).shape(), shape);
     ChangeTimes times = catalogue.changeTimes(files);
     ChangeTimes before =
-        times
-            .in(times.table().under(List.of(joined(retired, RetireIds.Saved::timed))))
-            .withSources(from, catalogue.latest().time(), to);
+        latest.isOfEarlierFormat(files)
+            ? ChangeTimes.UNKNOWN
+            : times
+                .in(times.table().under(List.of(joined(retired, RetireIds.Saved::timed))))
+                .withSources(from, catalogue.latest().time(), to);
     List<FileRef> saved =
         Stream.of(
                 new CatalogueFile.Changes(joined(taken, TakenBack::rows), counts, shapes),

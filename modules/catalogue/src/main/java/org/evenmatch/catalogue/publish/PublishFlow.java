@@ -172,17 +172,14 @@ public record PublishFlow(
             new Imported((PreparedEdition) commit.result(), null), commit.keep(), commit.lists());
   }
 
-  /**
-   * Null for a first publication. Releases before format 8 merged differently, so after one of
-   * theirs every entity counts as changed.
-   */
+  /** Null for a first publication. */
   private @Nullable ChangeTimes earlierTimes(
       FileSource files, @Nullable PublishedEntities earlier) {
     if (previous == null || earlier == null) {
       return null;
     }
     ChangeTimes.Stored times = previous.edition.times();
-    return times == null || earlier.shape() == null
+    return times == null || previous.edition.isOfEarlierFormat(files)
         ? ChangeTimes.UNKNOWN
         : times
             .open(files)

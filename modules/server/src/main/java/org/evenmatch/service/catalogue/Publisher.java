@@ -215,9 +215,15 @@ public final class Publisher {
     Optional<Published> published =
         log.apply(
             new CatalogueLog.Change(dataset, caller, words, null, true),
-            catalogue ->
-                preparer.withLastMembers(
-                    catalogue.visible().revert(named, seen, clock.millis()), runKeys));
+            catalogue -> {
+              Catalogue now = catalogue.visible();
+              Catalogue next = now.revert(named, seen, clock.millis());
+              // An earlier format has not stored which entities left a source's share.
+              return now.editions().getFirst().isOfEarlierFormat(store)
+                      && PublishedEntities.open(store, now.editions().get(1)).hasLastMembers()
+                  ? reverts.to(now, now.publications().reversed().get(1).number(), caller, runKeys)
+                  : preparer.withLastMembers(next, runKeys);
+            });
     runKeys.forEach(runs::discard);
     return published.orElseThrow();
   }
