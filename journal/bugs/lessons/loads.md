@@ -76,4 +76,5 @@ Entries:
 [table-behind-a-zip-vanishes](../table-behind-a-zip-vanishes.md),
 [file-named-like-a-marker-is-skipped](../file-named-like-a-marker-is-skipped.md),
 [exported-source-loads-back-doubled](../exported-source-loads-back-doubled.md),
-[new-checks-refuse-sound-input](../new-checks-refuse-sound-input.md).
+[new-checks-refuse-sound-input](../new-checks-refuse-sound-input.md),
+[renaming-with-linked-overrides-stops-the-cluster](../renaming-with-linked-overrides-stops-the-cluster.md).

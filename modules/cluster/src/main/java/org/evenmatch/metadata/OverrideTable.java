@@ -290,8 +290,8 @@ public final class OverrideTable {
       ended.add(new Ended(dataset, own.made(decision), position));
       own.byPosition.remove(own.made(decision));
       own.positions.remove(decision);
-      own.graph.remove(decision);
     }
+    own.graph.removeAll(decisions);
   }
 
   @JsonProperty("standing")

@@ -423,7 +423,7 @@ public final class Engine implements AutoCloseable {
   }
 
   private void remove(Decision decision) {
-    decided.remove(decision);
+    decided.removeAll(List.of(decision));
     overrides.remove(decision);
   }
 }

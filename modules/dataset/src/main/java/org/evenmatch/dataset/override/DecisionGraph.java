@@ -97,13 +97,17 @@ public final class DecisionGraph {
         .forEach(id -> byRecord.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(decision));
   }
 
-  public void remove(Decision decision) {
-    decision
-        .ids()
+  /** Takes out these very objects. It passes each record's decisions once, however many go. */
+  public void removeAll(List<Decision> decisions) {
+    Set<Decision> gone = Collections.newSetFromMap(new IdentityHashMap<>());
+    gone.addAll(decisions);
+    decisions.stream()
+        .flatMap(Decision::ids)
+        .distinct()
         .forEach(
             id ->
                 byRecord.computeIfPresent(
-                    id, (_, own) -> own.remove(decision) && own.isEmpty() ? null : own));
+                    id, (_, own) -> own.removeIf(gone::contains) && own.isEmpty() ? null : own));
   }
 
   /**

@@ -1,9 +1,9 @@
 package org.evenmatch.dataset.override;
 
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.evenmatch.base.Failure;
@@ -49,28 +49,28 @@ public record RenamedDecisions(Map<Integer, Decision> copies, Map<Integer, Integ
     return next == null ? index : standingFor(next);
   }
 
+  /** It runs inside the log, so it looks at each decision only once. */
   private void check(List<Decision> all) {
-    DecisionGraph graph = new DecisionGraph();
-    IdentityHashMap<Decision, Integer> indexes = new IdentityHashMap<>();
+    Map<Set<List<String>>, Integer> bySides = new LinkedHashMap<>();
+    IntFunction<Decision> current = index -> copies.getOrDefault(index, all.get(index));
     for (int i = 0; i < all.size(); i++) {
       if (!copies.containsKey(i)) {
-        graph.add(all.get(i));
-        indexes.put(all.get(i), i);
+        bySides.put(all.get(i).sides(), i);
       }
     }
     copies.forEach(
         (index, copy) -> {
-          for (Decision other : graph.replacedBy(copy)) {
+          Integer alike = bySides.put(copy.sides(), index);
+          if (alike != null) {
+            Decision other = current.apply(alike);
             if (other.note().kind() != copy.note().kind()) {
               throw Failure.badInput(
                   "%s would stand against %s. Nothing was changed; take one of them back with --forget first."
                       .formatted(copy.describe(), other.describe()));
             }
-            repeated.put(Objects.requireNonNull(indexes.get(other)), index);
-            graph.remove(other);
+            repeated.put(alike, index);
           }
-          graph.add(copy);
-          indexes.put(copy, index);
         });
+    DecisionGraph.requireConsistent(bySides.values().stream().map(current::apply).toList());
   }
 }
