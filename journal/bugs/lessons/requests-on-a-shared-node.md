@@ -55,4 +55,5 @@ Entries:
 [zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md),
 [one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md),
 [new-library-gets-no-credential](../new-library-gets-no-credential.md),
-[early-credential-takes-another-data-set](../early-credential-takes-another-data-set.md).
+[early-credential-takes-another-data-set](../early-credential-takes-another-data-set.md),
+[look-ups-wait-behind-small-loads](../look-ups-wait-behind-small-loads.md).

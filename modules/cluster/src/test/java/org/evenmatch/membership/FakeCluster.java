@@ -26,6 +26,7 @@ import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.legacy.JoinMember;
+import org.evenmatch.metadata.member.DefaultDatasets;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,7 @@ public final class FakeCluster implements AutoCloseable {
       throw Refusals.full("is over the limit");
     }
     R answer = Wire.decode(Wire.encode(logged.apply(state)), command.answerType());
+    DefaultDatasets.settle(state);
     if (state.members().version() != version) {
       refresh();
     }

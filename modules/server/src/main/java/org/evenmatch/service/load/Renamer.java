@@ -137,11 +137,7 @@ final class Renamer {
     return source;
   }
 
-  /**
-   * What the log needs to confirm a batch with its renamings, or null if nothing is renamed.
-   *
-   * @param live makes sure that the copies of some files are on live nodes
-   */
+  /** What the log needs to confirm a batch with its renamings, or null if nothing is renamed. */
   @Nullable RenamingChange change(StagedBatch staged, @Nullable RenamedSource source) {
     if (source == null || source.steps().isEmpty()) {
       return null;

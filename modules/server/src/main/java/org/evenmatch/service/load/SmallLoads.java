@@ -7,11 +7,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.index.HashRange;
@@ -46,10 +48,15 @@ final class SmallLoads {
   private final Path scratch;
   private final StoredVersions storesNothing;
 
+  /** Loads wait here, so that only a few stand in the line of look-ups. */
+  private final Semaphore parsing;
+
   SmallLoads(Cluster cluster, Datasets.Storage storage, MemoryBudget budget, Path scratch) {
     this.cluster = cluster;
     this.budget = budget;
     this.scratch = scratch;
+    MemoryBudget.Quota lookUps = budget.quota(MemoryUse.LOOK_UP);
+    parsing = new Semaphore(Math.clamp(lookUps.limit() / lookUps.share(), 1, 64), true);
     storesNothing =
         new StoredVersions(
             storage.with(
@@ -76,10 +83,13 @@ final class SmallLoads {
       throws IOException {
     List<Reject> found = new ArrayList<>();
     SmallLoad load;
+    Waits.acquire(parsing, 1);
     try (var _ = budget.reserve(MemoryUse.LOOK_UP)) {
       load = parse(dataset, key, caller, request.apply(rejects == null ? null : found::add));
     } catch (Failure _) {
       return null;
+    } finally {
+      parsing.release();
     }
     SmallLoad.Outcome outcome = cluster.callLeader(LoadQueue.ADD, load, TIMEOUT);
     BatchReceipt receipt = outcome.receipt();

@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -14,17 +15,23 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -272,6 +279,45 @@ class SmallLoadsTest extends DatasetsFixture {
 
   private BatchReceipt loadAs(Caller caller, String text) throws IOException {
     return datasets.load("d", caller, ReadOptions.DEFAULT.withSource("s"), null, csv(text), null);
+  }
+
+  @Test
+  void aLookUpPassesTheLoadsThatWaitToBeParsed() throws Exception {
+    MemoryBudget budget =
+        new MemoryBudget(1, Map.of(MemoryUse.LOOK_UP, MemoryBudget.Quota.shares(1, 1)));
+    Datasets.Storage storage = new Datasets.Storage(files, files::sink, it -> it, this::sound);
+    SmallLoads small = new SmallLoads(cluster.add("e"), storage, budget, scratch);
+    List<String> served = new CopyOnWriteArrayList<>();
+    Executable load =
+        () ->
+            small.load(
+                "d",
+                "k",
+                caller("k"),
+                _ -> {
+                  served.add("load");
+                  throw Failure.badInput("it is loaded alone");
+                },
+                null);
+    Executable lookUp =
+        () -> {
+          try (var _ = budget.reserve(MemoryUse.LOOK_UP)) {
+            served.add("look-up");
+          }
+        };
+    List<Thread> threads = new ArrayList<>();
+    try (var _ = budget.reserve(MemoryUse.LOOK_UP)) {
+      for (Executable request : List.of(load, load, load, load, lookUp)) {
+        Thread thread = Thread.ofPlatform().start(() -> assertDoesNotThrow(request));
+        eventually(() -> LockSupport.getBlocker(thread) != null);
+        threads.add(thread);
+      }
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+
+    assertThat(served).hasSize(5).startsWith("load", "look-up");
   }
 
   /** As a client does. */
