@@ -66,4 +66,5 @@ Entries:
 [rejects-overwrites-input-in-folder](../rejects-overwrites-input-in-folder.md),
 [spreadsheet-formula-after-nul](../spreadsheet-formula-after-nul.md),
 [python-job-reads-row-numbers-as-ids](../python-job-reads-row-numbers-as-ids.md),
-[python-takes-digits-for-ids](../python-takes-digits-for-ids.md).
+[python-takes-digits-for-ids](../python-takes-digits-for-ids.md),
+[find-fails-within-its-limit](../find-fails-within-its-limit.md).

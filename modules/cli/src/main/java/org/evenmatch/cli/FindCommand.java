@@ -65,7 +65,8 @@ final class FindCommand implements Callable<Integer> {
             .with("where", terms)
             .with("isbn", isbn)
             .with("limit", limit)
-            .with("after", after);
+            .with("after", after)
+            .orAsForm();
     try (Client client = connection.client()) {
       output.write(new Export(client, call, format, null));
     }

@@ -28,6 +28,7 @@ public record ApiCall(
     String key,
     boolean takesForm,
     boolean ownKey) {
+  private static final int MOST_TARGET_BYTES = 8 << 10;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 
@@ -154,6 +155,17 @@ public record ApiCall(
 
   String target() {
     return query.isEmpty() ? path : path + "?" + String.join("&", query);
+  }
+
+  /** A node would close the connection on a far longer one, which looks like an outage. */
+  String checkedTarget() {
+    String target = target();
+    if (target.length() > MOST_TARGET_BYTES) {
+      throw Failure.badInput(
+          "the request's URL has %,d bytes, and may have %,d"
+              .formatted(target.length(), MOST_TARGET_BYTES));
+    }
+    return target;
   }
 
   static String escape(String text) {

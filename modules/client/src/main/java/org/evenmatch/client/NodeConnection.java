@@ -93,7 +93,8 @@ final class NodeConnection implements AutoCloseable {
 
   /** Sends a request for a cluster, or any if empty, and returns the start of its answer. */
   ApiResponse exchange(ApiCall call, String cluster) throws IOException {
-    ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
+    ClassicHttpRequest request =
+        new BasicClassicHttpRequest(call.method(), null, call.checkedTarget());
     request.setHeader("Host", "localhost");
     if (!cluster.isEmpty()) {
       request.setHeader(CLUSTER, cluster);

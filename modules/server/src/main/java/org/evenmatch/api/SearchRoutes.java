@@ -47,10 +47,13 @@ final class SearchRoutes {
             "min_score",
             "publication",
             "resume"));
-    return List.of(
+    Route find =
         Route.get("/v1/datasets/{dataset}/find", Rights.EVERYONE, this::find)
             .taking("where", "isbn", "after", "limit", "publication", "format", "resume")
-            .asSearch(),
+            .asSearch();
+    return List.of(
+        find,
+        find.asForm(),
         Route.post("/v1/datasets/{dataset}/match", Rights.EVERYONE, this::match)
             .taking(matching.toArray(String[]::new))
             .asSearch());

@@ -1211,6 +1211,31 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: findByForm
+      summary: The same, with the parameters in a form if they are too long for a URL
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - name: where
+          in: query
+          description: FIELD=TEXT. The field must have all words of the text, or its standard number, in any spelling. All terms must hold.
+          schema: {type: array, items: {type: string}}
+        - {name: isbn, in: query, description: An ISBN of 10 or 13 digits that the field isbn must have. Give this or where or both., schema: {type: string}}
+        - name: limit
+          in: query
+          description: The most records to give.
+          schema: {type: integer, minimum: 1}
+        - name: after
+          in: query
+          description: The id of the last record of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/harvest:
     get:
       operationId: harvest

@@ -169,6 +169,7 @@ class SearchIT {
     String parquet = scratch.resolve("found.parquet").toString();
     ok("find", "f", "tags=z", "--out", parquet);
     assertThat(rows("match", "f", parquet).map(row -> row[1])).containsExactly("a");
+    assertThat(ok("find", "f", "title=" + "other ".repeat(1600))).contains("\nc,");
     refused("no field 'name'", "find", "f", "name=emile");
     refused("no word", "find", "f", "title=?");
     refused("not FIELD=TEXT", "find", "f", "emile");
