@@ -135,7 +135,7 @@ final class LateTasks {
     TaskState task = late.task;
     queues.stream()
         .filter(queue -> !queue.worker.equals(late.worker) && answers(queue, now))
-        .filter(queue -> queue.worker.idle() && queue.worker.heap > task.tooSmallHeap)
+        .filter(queue -> queue.worker.idle() && task.suits(queue))
         .filter(queue -> run.queues.quota.allowsRepeat(queue, task))
         .min(Comparator.comparing(queue -> queue.worker, scheduler.roster.order(now)))
         .ifPresent(

@@ -335,6 +335,7 @@ public final class RunSchedule {
     obstacle = null;
     unfetched.remove(task);
     stall.end();
+    queues.of(worker).diskFull = false;
     noteProgress();
     count(task, done.comparisons());
     // The plan's figure may have been an estimate.
@@ -402,7 +403,7 @@ public final class RunSchedule {
       unreadable.put(failed.file(), failed.kind());
     }
     retries.add(task + " on " + worker.name + ": " + failed.message());
-    if (failed.outOfMemory() && queues.moveToLargerHeap(task, worker)) {
+    if (failed.outOfMemory() && queues.retries.outgrew(task, worker)) {
       return;
     }
     outgrewHeaps |= failed.outOfMemory();
@@ -412,11 +413,16 @@ public final class RunSchedule {
       obstacle = failed.message();
     } else if (failed.kind() == Failure.Kind.DISK_FULL) {
       obstacle = failed.message();
+      task.metFullDisk = true;
+      queues.of(worker).diskFull = true;
       stall.refused(worker, worker.name + " reports: " + failed.message(), now);
-    } else if (++task.faults >= MAX_FAULTS) {
-      fail(
-          failed.outOfMemory() ? Failure.Kind.BAD_INPUT : failed.kind(),
-          "%s failed %d times: %s".formatted(task, task.faults, failed.message()));
+    } else {
+      task.failedOn.add(worker);
+      if (task.failedOn.size() >= MAX_FAULTS) {
+        fail(
+            failed.outOfMemory() ? Failure.Kind.BAD_INPUT : failed.kind(),
+            "%s failed %d times: %s".formatted(task, task.failedOn.size(), failed.message()));
+      }
     }
     queues.rest(queues.of(worker), now);
   }

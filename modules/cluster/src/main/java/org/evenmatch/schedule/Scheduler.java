@@ -34,6 +34,7 @@ public final class Scheduler {
    *
    * @param heap in bytes
    * @param unreliable whether it is likely to vanish, so that a short silence is taken for that
+   * @param spare whether it takes the tasks that no node that computes can do
    */
   public record Node(
       String id,
@@ -43,7 +44,8 @@ public final class Scheduler {
       boolean up,
       boolean computes,
       long heap,
-      boolean unreliable) {
+      boolean unreliable,
+      boolean spare) {
     /** A node among others of the same heap. */
     public Node(String id, String name, String boot, int threads, boolean up, boolean computes) {
       this(id, name, boot, threads, up, computes, 1);
@@ -52,7 +54,7 @@ public final class Scheduler {
     /** A reliable node. */
     public Node(
         String id, String name, String boot, int threads, boolean up, boolean computes, long heap) {
-      this(id, name, boot, threads, up, computes, heap, false);
+      this(id, name, boot, threads, up, computes, heap, false, false);
     }
   }
 
@@ -198,7 +200,7 @@ public final class Scheduler {
   public boolean isBystander(String id) {
     WorkerState worker = workers.get(id);
     for (RunSchedule run : runs.values()) {
-      if (!run.queues.of(worker).excluded) {
+      if (!run.queues.of(worker).excluded || run.queues.of(worker).drafted) {
         return false;
       }
     }
@@ -264,7 +266,7 @@ public final class Scheduler {
       }
       WorkerState worker = turns.remove().worker;
       // Before its first message, a worker may hold attempts of an earlier leader.
-      if (!worker.usable() || worker.sequence == 0) {
+      if (!worker.able() || worker.sequence == 0) {
         withoutWork.remove(worker);
       } else if (feedOverdue(worker, now)) {
         due.add(worker);

@@ -41,9 +41,13 @@ final class TaskState implements Comparable<TaskState> {
   WorkerQueue home;
 
   @Nullable WorkerQueue queuedIn;
-  int faults;
 
-  /** No worker with at most this heap takes the task from another. */
+  /** The worker of each fault. */
+  final List<WorkerState> failedOn = new ArrayList<>(0);
+
+  boolean metFullDisk;
+
+  /** No worker with at most this heap gets the task, while there is a larger one. */
   long tooSmallHeap;
 
   TaskState(StageState stage, int index, TaskPlan plan, WorkerQueue home) {
@@ -54,6 +58,17 @@ final class TaskState implements Comparable<TaskState> {
     this.home = home;
     this.counted = plan.comparisons() != Task.UNCOUNTED;
     this.comparisons = counted ? plan.comparisons() : 0;
+  }
+
+  boolean hasFailed() {
+    return tooSmallHeap > 0 || metFullDisk || !failedOn.isEmpty();
+  }
+
+  /** Whether none of its failures is likely to recur on this queue's worker. */
+  boolean suits(WorkerQueue queue) {
+    return queue.worker.heap > tooSmallHeap
+        && !(metFullDisk && queue.diskFull)
+        && !failedOn.contains(queue.worker);
   }
 
   boolean ready() {

@@ -179,6 +179,7 @@ final class WorkStealer {
     return !offer.victim.equals(thief)
         && !(outpaces(offer.victim, thief) && !offer.victim.worker.stuck(now))
         && worker.heap > task.tooSmallHeap
+        && (task.suits(thief) || offer.victim.worker.stuck(now))
         && task.attempts.stream().noneMatch(attempt -> attempt.worker.equals(worker))
         && fair(offer, thief, now);
   }

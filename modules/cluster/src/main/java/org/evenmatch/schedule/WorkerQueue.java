@@ -41,6 +41,12 @@ final class WorkerQueue {
   /** Whether the run is confined to other workers. */
   boolean excluded;
 
+  /** Whether a task has needed this worker, so that the run no longer spares it. */
+  boolean drafted;
+
+  /** Whether a full disk has refused a task here since one last succeeded. */
+  boolean diskFull;
+
   boolean resting;
   long restUntil;
   int backoffs;
@@ -56,6 +62,14 @@ final class WorkerQueue {
   }
 
   boolean usable() {
-    return worker.usable() && !resting && !excluded;
+    return worker.able() && !resting && (drafted || !spared());
+  }
+
+  boolean spared() {
+    return !worker.computes || excluded;
+  }
+
+  double tasksPerThread() {
+    return (double) (queue.size() + worker.held.size()) / worker.threads;
   }
 }

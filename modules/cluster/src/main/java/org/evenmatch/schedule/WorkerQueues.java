@@ -20,6 +20,7 @@ final class WorkerQueues {
   private static final long FORGIVE_NANOS = 30_000_000_000L;
 
   final ComparisonQuota quota;
+  final RetryPlacement retries;
   private final WorkStealer stealer;
   private final Scheduler scheduler;
 
@@ -32,6 +33,7 @@ final class WorkerQueues {
   WorkerQueues(Scheduler scheduler, RunSchedule run) {
     this.scheduler = scheduler;
     this.quota = new ComparisonQuota(scheduler);
+    this.retries = new RetryPlacement(scheduler, this);
     this.stealer = new WorkStealer(run, quota);
   }
 
@@ -67,7 +69,7 @@ final class WorkerQueues {
     }
     boolean waits = task.wanted && ready && task.attempts.isEmpty();
     WorkerQueue from = task.queuedIn;
-    WorkerQueue to = !waits ? null : task.home.usable() ? task.home : pool;
+    WorkerQueue to = waits ? queueFor(task) : null;
     if (Objects.equals(from, to)) {
       return;
     }
@@ -83,6 +85,16 @@ final class WorkerQueues {
       touch(to);
       scheduler.offerWork(to.equals(pool) ? null : to.worker);
     }
+  }
+
+  private WorkerQueue queueFor(TaskState task) {
+    WorkerQueue chosen = retries.choose(task).orElse(null);
+    if (chosen == null) {
+      return task.home.usable() ? task.home : pool;
+    }
+    chosen.drafted |= chosen.spared();
+    rehome(task, chosen);
+    return chosen;
   }
 
   /** The next task that is this worker's own, or nobody's. Earlier stages go first. */
@@ -128,20 +140,6 @@ final class WorkerQueues {
         }
       }
     }
-  }
-
-  /**
-   * Moves a task that has run out of memory to a worker with more, if there is one. The plan did
-   * not know the heaps of the nodes that have joined since.
-   */
-  boolean moveToLargerHeap(TaskState task, WorkerState tooSmall) {
-    Optional<WorkerQueue> larger = leastCharged(worker -> worker.heap > tooSmall.heap);
-    larger.ifPresent(
-        queue -> {
-          task.tooSmallHeap = tooSmall.heap;
-          rehome(task, queue);
-        });
-    return larger.isPresent();
   }
 
   private Optional<WorkerQueue> leastCharged(Predicate<WorkerState> suitable) {
@@ -234,6 +232,10 @@ final class WorkerQueues {
       if (queue.resting && now >= queue.restUntil) {
         queue.resting = false;
         usabilityChanged(queue);
+      }
+      if (!queue.worker.able()) {
+        // Tasks wait here only for a larger heap, and not for ever.
+        List.copyOf(queue.queue).forEach(this::place);
       }
       if (!queue.worker.held.isEmpty()) {
         queue.pace.review(now);

@@ -28,6 +28,7 @@ final class WorkerState {
   long heap;
   boolean up;
   boolean computes;
+  boolean spare;
   boolean unreliable;
 
   /**
@@ -102,7 +103,12 @@ final class WorkerState {
   }
 
   boolean usable() {
-    return up && computes && !unresponsive;
+    return computes && able();
+  }
+
+  /** Whether it can take tasks, if only as a last resort. */
+  boolean able() {
+    return up && (computes || spare) && !unresponsive;
   }
 
   /**
@@ -135,7 +141,7 @@ final class WorkerState {
    * Whether it is known to be ailing and gets nowhere with its last tasks, as on a stalled disk.
    */
   boolean hangs(long now) {
-    return unreliable && !computes && !held.isEmpty() && now - progressedAt > HANGING_NANOS;
+    return unreliable && !computes && !spare && !held.isEmpty() && now - progressedAt > HANGING_NANOS;
   }
 
   boolean stuck(long now) {

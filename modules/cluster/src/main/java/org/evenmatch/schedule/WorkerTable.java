@@ -68,11 +68,11 @@ final class WorkerTable {
       worker.threads = node.threads();
       worker.heap = node.heap();
       worker.unreliable = node.unreliable();
-      change(worker, node.boot(), node.up(), node.computes(), now);
+      change(worker, node.boot(), node.up(), node.computes(), node.spare(), now);
     }
     for (WorkerState worker : List.copyOf(all())) {
       if (!listed.contains(worker.id)) {
-        change(worker, worker.boot, false, false, now);
+        change(worker, worker.boot, false, false, false, now);
         byId.remove(worker.id);
       }
     }
@@ -147,9 +147,9 @@ final class WorkerTable {
     return new WorkerState(id, nextNumber++, throughput);
   }
 
-  private void change(WorkerState worker, String boot, boolean up, boolean computes, long now) {
+  private void change(WorkerState worker, String boot, boolean up, boolean computes, boolean spare, long now) {
     boolean restarted = !worker.boot.equals(boot);
-    if (!restarted && worker.up == up && worker.computes == computes) {
+    if (!restarted && worker.up == up && worker.computes == computes && worker.spare == spare) {
       return;
     }
     boolean gone = worker.up && (restarted || !up);
@@ -167,6 +167,7 @@ final class WorkerTable {
     worker.boot = boot;
     worker.up = up;
     worker.computes = computes;
+    worker.spare = spare;
     usable += worker.usable() ? 1 : 0;
     scheduler.workerChanged(worker, gone);
   }

@@ -27,6 +27,10 @@ final class UniformStage implements Scheduler.Listener {
     boolean up = true;
     long heap;
     boolean outOfMemory;
+    boolean spare;
+
+    /** Whether all its tasks fail for a fault of its own. */
+    boolean faulty;
 
     /** The runs whose tasks find the disk full here. */
     Predicate<String> full = _ -> false;
@@ -57,6 +61,9 @@ final class UniformStage implements Scheduler.Listener {
             attempts.finish(
                 ended.attempt(),
                 new AttemptResult.Failed(Failure.Kind.DISK_FULL, "7 bytes are free", null));
+          } else if (faulty) {
+            attempts.finish(
+                ended.attempt(), new AttemptResult.Failed(Failure.Kind.INTERNAL, "a fault", null));
           } else if (outOfMemory) {
             attempts.finish(
                 ended.attempt(),
@@ -138,7 +145,7 @@ final class UniformStage implements Scheduler.Listener {
   void announce() {
     scheduler.setNodes(
         machines.stream()
-            .map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, true, m.heap))
+            .map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, !m.spare, m.heap, false, m.spare))
             .toList(),
         now);
   }

@@ -77,7 +77,8 @@ final class SimLeader implements Scheduler.Listener {
                           p.up(),
                           true,
                           1,
-                          world.profile.hasEveryFault() && p.member().id().hashCode() % 2 == 0))
+                          world.profile.hasEveryFault() && p.member().id().hashCode() % 2 == 0,
+                          false))
               .toList(),
           world.now);
     }

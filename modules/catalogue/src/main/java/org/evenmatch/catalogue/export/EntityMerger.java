@@ -60,7 +60,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   /** Adds a member to the open record. The first is its base. */
   abstract void add(ByteSlice id, ByteSlice content, long changed);
 
-  /** Why the open record cannot be written, or null if it can. */
+  /** Why the open record cannot be written on any node, or null. */
   @Nullable String tooLarge(ByteSlice entity) {
     return null;
   }

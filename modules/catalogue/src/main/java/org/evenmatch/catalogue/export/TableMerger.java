@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.HeapTooSmall;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.ParallelRows;
@@ -192,8 +193,9 @@ final class TableMerger extends EntityMerger {
           .formatted(entity, MOST_MEBIBYTES);
     }
     if (heapBytes() > heap / 2) {
-      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or take another format than Parquet"
-          .formatted(entity, heap >> 20);
+      throw new HeapTooSmall(
+          "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or take another format than Parquet"
+              .formatted(entity, heap >> 20));
     }
     return null;
   }

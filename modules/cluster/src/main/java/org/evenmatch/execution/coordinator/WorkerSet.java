@@ -76,7 +76,8 @@ record WorkerSet(
               peer.up(),
               computes,
               member.memory(),
-              !member.stores() || peer.avoided()));
+              !member.stores() || peer.avoided(),
+              able.test(peer) && !computes && !peer.avoided()));
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.HeapTooSmall;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionLocations;
@@ -139,6 +140,8 @@ final class RunningTask extends AbstractTaskContext {
       return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()), e.late());
     } catch (ScratchDiskFull e) {
       return failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()));
+    } catch (HeapTooSmall e) {
+      return new AttemptResult.Failed(e.kind(), e.getMessage(), null, true);
     } catch (Failure e) {
       return failed(e.kind(), e.getMessage());
     } catch (RuntimeException | Error e) {

@@ -33,6 +33,7 @@ class WorkerSetTest {
     assertThat(workerSet(8, 100, _ -> true).workers())
         .hasSize(100)
         .allMatch(worker -> Integer.parseInt(worker.id()) >= 8);
+    assertThat(workerSet(8, 100, _ -> true).nodes()).filteredOn(Scheduler.Node::spare).hasSize(8);
   }
 
   @Test
