@@ -214,6 +214,7 @@ class ExchangeServiceTest {
   void aDiskThatRefusesFailsTheTask() throws IOException {
     ExchangeService node = node("a", 0);
     Files.delete(folder.resolve("a"));
+    Files.createFile(folder.resolve("a"));
     assertThatThrownBy(() -> produce(node, 0, 1 << 20, sinks()))
         .isInstanceOf(ScratchDiskFull.class);
   }

@@ -17,8 +17,19 @@ record BlockOnDisk(int first, int partitions, SpillFile file, long index, long p
     implements BlockRef {
   private static final int ROW_BYTES = 3 * Integer.BYTES;
 
-  static BlockOnDisk write(int first, int[] offsets, InputStream in, SpillFile file)
+  /** Leaves out the empty partitions at both ends, so that asking for those reads nothing. */
+  static BlockOnDisk write(int firstOfAll, int[] allOffsets, InputStream in, SpillFile file)
       throws IOException {
+    int low = 0;
+    int high = allOffsets.length - 1;
+    while (low < high && allOffsets[low + 1] == 0) {
+      low++;
+    }
+    while (low < high && allOffsets[high - 1] == allOffsets[high]) {
+      high--;
+    }
+    int first = firstOfAll + low;
+    int[] offsets = Arrays.copyOfRange(allOffsets, low, high + 1);
     long index = file.reserve((long) offsets.length * ROW_BYTES);
     PartitionBlock.Spilled block = PartitionBlock.Spilled.write(first, offsets, in, file);
     ByteBuffer rows = ByteBuffer.allocate(offsets.length * ROW_BYTES);
@@ -34,6 +45,9 @@ record BlockOnDisk(int first, int partitions, SpillFile file, long index, long p
   public PartitionBlock open(int from, int to) throws IOException {
     int low = Math.clamp(from - first, 0, partitions);
     int[] offsets = new int[Math.clamp(to - first, low, partitions) - low + 1];
+    if (offsets.length == 1) {
+      return new PartitionBlock.Held(from, offsets, new byte[0]);
+    }
     int[] checksums = new int[offsets.length];
     ByteBuffer rows = ByteBuffer.allocate(offsets.length * ROW_BYTES);
     file.read(index + (long) low * ROW_BYTES, rows.array(), rows.capacity());

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.slf4j.LoggerFactory;
 
 /** A scratch file. It is no channel, because interrupting one reader would close that for all. */
@@ -19,6 +20,7 @@ final class SpillFile {
     this.folder = folder;
     this.path = folder.resolve(name);
     try {
+      SyncedFiles.restoreFolder(folder);
       file = new RandomAccessFile(path.toFile(), "rw");
     } catch (IOException e) {
       throw new ScratchDiskFull(folder, e);

@@ -19,4 +19,18 @@ final class PartitionSpaceTest {
     assertThat(found).exists();
     assertThat(leftover).doesNotExist();
   }
+
+  @Test
+  void aFolderThatWasRemovedIsMadeAgain(@TempDir Path disk) throws IOException {
+    PartitionSpace space = new PartitionSpace(disk.resolve("scratch"), 0);
+    Files.delete(disk.resolve("scratch"));
+
+    SpillFile file = space.newFile();
+    file.write(0, new byte[] {7}, 0, 1);
+
+    byte[] read = new byte[1];
+    file.read(0, read, 1);
+    file.delete();
+    assertThat(read).containsExactly(7);
+  }
 }
