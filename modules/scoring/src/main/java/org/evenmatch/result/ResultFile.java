@@ -128,19 +128,28 @@ public record ResultFile(List<Section> sections) {
   /**
    * Outcomes, and the pairs that they belong to.
    *
-   * @param codes as they are stored, with masked pairs too
+   * @param decoder gives the {@link #codes}
    */
-  public record Page(PageShape shape, CodePage codes, Members members) {
+  public record Page(PageShape shape, Supplier<CodePage> decoder, Members members) {
+    public Page(PageShape shape, CodePage codes, Members members) {
+      this(shape, () -> codes, members);
+    }
+
     /** A page that is fresh from the scorer. */
     public Page(PageShape shape, CodePage codes) {
       this(shape, codes, Members.UNMASKED);
+    }
+
+    /** As they are stored, with masked pairs too. They may be decoded anew, so hold only one. */
+    public CodePage codes() {
+      return decoder.get();
     }
 
     /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
     public void scan(LongPredicate wanted, PageShape.PairVisitor pairs) {
       boolean[] selected = select(wanted);
       if (selected != null) {
-        codes.scan(selected, shape.toPairs(unmasked(pairs)));
+        codes().scan(selected, shape.toPairs(unmasked(pairs)));
       }
     }
 
@@ -155,7 +164,7 @@ public record ResultFile(List<Section> sections) {
       MaskedPlaces masked = maskedPlaces();
       int words = RowBits.words(rectangle.columns());
       RowBits.scan(
-          codes,
+          codes(),
           rectangle.columns(),
           planes,
           planeOfOutcome,
@@ -172,6 +181,7 @@ public record ResultFile(List<Section> sections) {
 
     /** Counts the pairs that are not masked. It decodes the page only if some may be. */
     void countInto(Histogram histogram) {
+      CodePage codes = codes();
       int[] counts = codes.counts().clone();
       if (codes.countsByScore()) {
         maskedPlaces().subtractFrom(counts, codes);
@@ -209,7 +219,7 @@ public record ResultFile(List<Section> sections) {
 
     private void scanStored(LongPredicate wanted, BitSet some, PageShape.PairVisitor pairs) {
       if (!(shape instanceof PageShape.Rectangle rectangle)) {
-        new Page(shape, codes)
+        new Page(shape, codes())
             .scan(
                 wanted,
                 (left, right, outcome) -> {
@@ -225,7 +235,7 @@ public record ResultFile(List<Section> sections) {
               || hasAny(some, rectangle.firstColumn(), rectangle.columns());
       boolean[] selected = named ? select(wanted) : null;
       if (selected != null) {
-        codes.scanRuns(selected, rectangle.toPairsOf(some, rows, pairs));
+        codes().scanRuns(selected, rectangle.toPairsOf(some, rows, pairs));
       }
     }
 
@@ -235,11 +245,12 @@ public record ResultFile(List<Section> sections) {
     }
 
     public int places() {
-      return Arrays.stream(codes.counts()).sum();
+      return Arrays.stream(codes().counts()).sum();
     }
 
     /** Which of the page's outcomes are wanted, or null if none is. */
     public boolean @Nullable [] select(LongPredicate wanted) {
+      CodePage codes = codes();
       long[] outcomes = codes.outcomes();
       boolean[] selected = new boolean[outcomes.length];
       boolean any = false;
@@ -268,10 +279,10 @@ public record ResultFile(List<Section> sections) {
     long outcome(int left, int right, int outcomeIndex) {
       if (!(page.shape
           instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns))) {
-        return page.codes.outcomes()[outcomeIndex];
+        return page.codes().outcomes()[outcomeIndex];
       }
       if (decoded == null) {
-        decoded = page.codes.levels();
+        decoded = page.codes().levels();
       }
       return decoded.outcome((left - firstRow) * columns + right - firstColumn, outcomeIndex);
     }
@@ -297,6 +308,10 @@ public record ResultFile(List<Section> sections) {
   }
 
   public static ResultFile read(FileSource files, MaskedFile source) {
+    return read(files, source, new PageDecoder(Runtime.getRuntime().maxMemory()));
+  }
+
+  static ResultFile read(FileSource files, MaskedFile source, PageDecoder decoder) {
     FileRef file = source.file();
     ByteReader in = new ByteReader(files.read(file));
     int version = in.readVarInt();
@@ -310,7 +325,7 @@ public record ResultFile(List<Section> sections) {
       Members members = mask.section(in.readSized());
       List<Page> pages = new ArrayList<>();
       for (int left = in.readVarInt(); left > 0; left--) {
-        pages.add(new Page(PageShape.readFrom(in), CodePage.readFrom(in), members));
+        pages.add(new Page(PageShape.readFrom(in), decoder.next(in), members));
       }
       sections.add(new Section(members, pages));
     }
