@@ -266,7 +266,7 @@ final class EntryWriter {
       int row = layout.rowOf(number, kind);
       makeMember(position);
       output.write(layout.bigPartition(row), entry.array(), 0, entry.size());
-      column.add(row, bigNumbers.elements(), position, weight);
+      column.add(row, bigNumbers.elements(), position, memberWeight(position));
       if (sources.count() > 0) {
         column.addSource(row, sourceNumber);
       }
@@ -318,9 +318,14 @@ final class EntryWriter {
     }
   }
 
+  /** Whoever holds a member holds its earlier keys too. */
+  private int memberWeight(int position) {
+    return weight + Integer.BYTES * position;
+  }
+
   private void makeMember(int position) {
     entry.truncate(0);
-    entry.writeVar(weight);
+    entry.writeVar(memberWeight(position));
     entry.writeVar(bodySize());
     entry.writeVar(position);
     for (int earlier = 0; earlier < position; earlier++) {

@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.GatherWork;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
@@ -34,6 +35,7 @@ import org.evenmatch.result.ResultFile;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Task;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,7 @@ class SkewTest {
   private Map<String, Double> speeds = Map.of();
   private int threadsOfFirst = 1;
   private long countedLater;
+  private final List<GatherWork.Piece> gathered = new ArrayList<>();
 
   /** A job's end, and the names of its stages. */
   private record Run(MatchResult result, Map<String, Long> comparisons, List<String> stages) {
@@ -78,6 +81,16 @@ class SkewTest {
     assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(10_000));
     assertThat(run.balance()).isLessThan(1.1);
     assertThat(run.stages).doesNotContain("keys-2", "count-tiles");
+  }
+
+  @Test
+  void aMemberOfManyGiantsWeighsItsEarlierKeys() {
+    List<String> keys = IntStream.range(0, 48).mapToObj(key -> "hot" + key).toList();
+    Run run = run(store(3000, _ -> keys, _ -> List.of()), 2, 600 << 10, UnaryOperator.identity());
+
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(3000));
+    assertThat(gathered)
+        .anyMatch(piece -> piece.weight() > 3000L * Integer.BYTES * (keys.size() - 1));
   }
 
   @Test
@@ -394,6 +407,11 @@ class SkewTest {
             (_, method, arguments) -> {
               if (method.getName().startsWith("submit")) {
                 stages.add((String) arguments[0]);
+                for (Object task : (List<?>) arguments[2]) {
+                  if (((Task<?>) task).work() instanceof GatherWork work) {
+                    gathered.addAll(work.pieces());
+                  }
+                }
               }
               if (method.getName().equals("speeds")) {
                 return speeds;
