@@ -183,7 +183,13 @@ final class ActiveOverrides {
     return given.getLast().views(homes);
   }
 
-  private IntStream parting() {
+  /** The marks of all decisions that do not rest. */
+  Map<String, int[]> allSides() {
+    return sideMarks(acting.stream(), 1).getFirst();
+  }
+
+  /** The numbers of the decisions that keep records apart. */
+  IntStream parting() {
     return acting.stream().filter(number -> !decisions.get(number).joins());
   }
 

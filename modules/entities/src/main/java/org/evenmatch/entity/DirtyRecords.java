@@ -37,6 +37,12 @@ record DirtyRecords(Stage<Long> found, long count) {
             "most-dirty",
             Budget.Limits.class,
             () -> limits(flow.workers(), set.records(), mostShare));
+    return find(flow, set, touched, limits);
+  }
+
+  /** Empty if they outgrow these limits. */
+  static Optional<DirtyRecords> find(
+      FlowContext flow, EntitySet set, Stage<Long> touched, Budget.Limits limits) {
     FlowContext.Route route = flow.exchange(touched, 1, 1).getFirst();
     Task<Long> task =
         Components.task(

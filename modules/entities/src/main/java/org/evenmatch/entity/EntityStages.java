@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.Segment;
@@ -25,7 +27,9 @@ import org.evenmatch.entity.component.ScanPlan;
 import org.evenmatch.entity.component.SpreadIds;
 import org.evenmatch.entity.join.JoinEntities;
 import org.evenmatch.entity.join.LocateDecided;
+import org.evenmatch.entity.repair.Budget;
 import org.evenmatch.entity.repair.FindDirty;
+import org.evenmatch.entity.repair.FindMoves;
 import org.evenmatch.entity.repair.SendTouched;
 import org.evenmatch.entity.rows.RecordView;
 import org.evenmatch.entity.split.ComponentSplitter;
@@ -47,7 +51,8 @@ import org.jspecify.annotations.Nullable;
  * The stages that lead from matches to stored entities, for all records or for the dirty ones.
  *
  * <p>A <i>pass</i> through them may find joins of whole entities that an override forbids. Those
- * act as moves in the next pass, which redoes only their components, until none is forbidden.
+ * act as moves in the next pass, which redoes only their components, until none is forbidden. A
+ * chain of them would take a pass for each, so one task then {@link FindMoves foresees} the rest.
  */
 final class EntityStages {
 
@@ -55,6 +60,12 @@ final class EntityStages {
   private static final int SPARSE = 8;
 
   private static final int JOINED_ROWS = 250_000;
+
+  /** Nearly all runs end before this pass. */
+  private static final int FORESEEN_PASS = 3;
+
+  /** One task that needs longer for a pass is no faster than all workers with their stages. */
+  private static final double FORESEEN_PASS_NANOS = 2e9;
 
   private final FlowContext flow;
   private final EntityFlow of;
@@ -122,18 +133,53 @@ final class EntityStages {
     ActiveOverrides moved = overrides;
     for (int number = 2; !pass.forbidden().isEmpty(); number++) {
       moved = moved.moving(pass.forbidden());
-      pass =
-          new EntityStages(this, new PrefixedFlowContext(flow, "pass" + number), moved).after(pass);
+      FlowContext next = new PrefixedFlowContext(flow, "pass" + number);
+      Stage<Long> touched = touch(next, pass.forbidden());
+      if (number == FORESEEN_PASS && of.manifest().reproducible(job)) {
+        moved = moved.moving(foresee(new PrefixedFlowContext(flow, "chain"), touched, pass, moved));
+      }
+      pass = new EntityStages(this, next, moved).cheaper(touched, pass.set());
     }
     return pass.set();
   }
 
-  private Pass after(Pass last) {
+  private Stage<Long> touch(FlowContext pass, BitSet forbidden) {
     EntityJob.Shared shared = of.shared(job);
-    List<Task<Long>> touched =
+    return pass.submit(
+        "touched",
+        Long.class,
         ActiveOverrides.spread(
-            flow, overrides.recordsOf(last.forbidden()), ids -> new SendTouched(ids, shared));
-    return cheaper(flow.submit("touched", Long.class, touched), last.set());
+            pass, overrides.recordsOf(forbidden), ids -> new SendTouched(ids, shared)));
+  }
+
+  /** The joins that all further passes would forbid, or none if one task cannot tell. */
+  private BitSet foresee(FlowContext chain, Stage<Long> touched, Pass last, ActiveOverrides moved) {
+    long bytes = sizes.memoryAlone();
+    Budget.Limits listing = new Budget.Limits(bytes, (double) bytes / FindMoves.RECORD_BYTES);
+    DirtyRecords dirty = DirtyRecords.find(chain, last.set(), touched, listing).orElse(null);
+    if (dirty == null) {
+      return new BitSet();
+    }
+    BitSet parting = new BitSet();
+    moved.parting().forEach(parting::set);
+    FindMoves work =
+        new FindMoves(
+            of.snapshot(),
+            of.shared(job),
+            minded(job, of::snapshot),
+            moved.allSides(),
+            parting.toLongArray(),
+            moved.joins().toLongArray(),
+            new Budget.Limits(bytes, FORESEEN_PASS_NANOS));
+    return BitSet.valueOf(
+        chain.submit("moves", long[].class, List.of(dirty.task(work))).await().getFirst().summary());
+  }
+
+  /** All of a snapshot's sources, if the job minds any. */
+  static LinkedSources minded(JobSpec job, Supplier<Snapshot> snapshot) {
+    return job.acrossSources() || job.entities().onePerSource()
+        ? LinkedSources.all(snapshot.get())
+        : LinkedSources.NONE;
   }
 
   private Pass cheaper(Stage<Long> touched, EntitySet earlier) {
@@ -196,7 +242,7 @@ final class EntityStages {
     if (ruled) {
       EntityJob.share(flow, of.shared(job));
       splits.addAll(
-          new ComponentSplitter(flow, components, read)
+          new ComponentSplitter(flow, components, sizes, read)
               .run(of.manifest(), job, of.minScore(), overrides.splitMarks(homes)));
     }
     flow.phase("save");

@@ -274,10 +274,7 @@ public record IncrementalEntityFlow(Later later, Earlier earlier, Limits limits,
     if (outgrown(dealt)) {
       return Optional.empty();
     }
-    LinkedSources sources =
-        job.acrossSources() || job.entities().onePerSource()
-            ? LinkedSources.all(later.snapshot.get())
-            : LinkedSources.NONE;
+    LinkedSources sources = EntityStages.minded(job, later.snapshot);
     List<Task<Long>> tasks = new ArrayList<>();
     for (FlowContext.Route route : flow.exchange(dealt, repairs, 1)) {
       RepairRegions work =

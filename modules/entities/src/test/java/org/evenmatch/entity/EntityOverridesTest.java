@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.Decision.Kind;
 import org.evenmatch.dataset.override.DecisionGraph;
@@ -278,33 +277,6 @@ class EntityOverridesTest {
 
     assertThat(set.entityOf(files, "b7", 0).orElseThrow().size()).isEqualTo(3000);
     assertThat(stages).contains("join").doesNotContain("records");
-  }
-
-  /** The leader keeps all tasks to the run's end, so many large passes fill a small heap. */
-  @Test
-  @KnownIssue(value = "each join of a forbidden chain takes a pass", failsAt = "the stages")
-  void aLongChainOfForbiddenJoinsTakesNoMoreStagesThanAShortOne() {
-    assertThat(stagesOfForbiddenChain(9))
-        .as("the stages")
-        .isLessThan(2 * stagesOfForbiddenChain(3));
-  }
-
-  private int stagesOfForbiddenChain(int joins) {
-    List<Book> records =
-        IntStream.rangeClosed(0, joins).mapToObj(i -> book("r" + i, i, i)).toList();
-    List<Decision> decisions = new ArrayList<>(List.of(decide(Kind.APART, "r0", "x")));
-    IntStream.range(0, joins)
-        .forEach(i -> decisions.add(decide(Kind.TOGETHER, "r" + i, "r" + (i + 1))));
-    List<Book> all = new ArrayList<>(records);
-    all.add(book("x", joins, joins));
-    EntityFlow flow = new Books(all, EntityRules.NONE, 1, decisions).flow(files, scratch, 2);
-    List<String> stages = new ArrayList<>();
-    Books.run(
-        files,
-        context -> flow.run(Books.watched(context, stage -> stages.add(stage.name()))),
-        2,
-        64 << 20);
-    return stages.size();
   }
 
   /** Copies of three editions, which share no key and veto each other. */

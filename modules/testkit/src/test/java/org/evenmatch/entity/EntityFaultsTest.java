@@ -78,7 +78,7 @@ class EntityFaultsTest {
                   context.decide(
                       "entity-sizes",
                       ContractionLimits.class,
-                      () -> new ContractionLimits(16, 50, 12, 4000, 5));
+                      () -> new ContractionLimits(16, 50, 12, 4000, 64 << 20, 5));
                   return flow.run(context);
                 },
                 result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())

@@ -14,9 +14,10 @@ import org.evenmatch.task.FlowContext;
  * @param homeRecords the most records at one home
  * @param rowBytes about those of an id and its label
  * @param memory the heap for gathering stars
+ * @param memoryAlone the heap of a task that is its worker's only one
  */
 public record ContractionLimits(
-    long vertices, long homeRecords, long rowBytes, long memory, int threads) {
+    long vertices, long homeRecords, long rowBytes, long memory, long memoryAlone, int threads) {
   private static final long MIN_HOME_RECORDS = 20_000;
   private static final long MAX_VERTICES = 1_000_000;
   private static final long MAX_PART_BYTES = FileSink.MAX_BYTES / 2;
@@ -49,8 +50,9 @@ public record ContractionLimits(
     long rowBytes = 2 * idBytes;
     long rows = Math.min(memory / COPIES_OF_A_ROW, MAX_PART_BYTES) / rowBytes;
     long homeRecords = rules ? vertices : Math.clamp(rows, 1, 2 * MAX_VERTICES);
+    long alone = workers.stream().mapToLong(FlowContext.Worker::memoryAlone).min().orElseThrow();
     return new ContractionLimits(
-        vertices, homeRecords, rowBytes, memory / 2, Placement.threads(workers));
+        vertices, homeRecords, rowBytes, memory / 2, alone, Placement.threads(workers));
   }
 
   /** The same as a logged decision. */

@@ -59,6 +59,11 @@ public final class Budget {
     hold(Math.max(0, bytes - held));
   }
 
+  /** Starts the time anew. */
+  void renew() {
+    spent = 0;
+  }
+
   long held() {
     return held;
   }

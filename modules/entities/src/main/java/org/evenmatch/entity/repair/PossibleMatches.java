@@ -56,6 +56,13 @@ final class PossibleMatches {
     }
   }
 
+  /** So many members, of which any two may match. */
+  PossibleMatches(int count) {
+    groups = new int[count];
+    partners = new int[][] {{ANY}};
+    members.add(IntArrayList.toList(IntStream.range(0, count)));
+  }
+
   boolean between(int one, int other) {
     return groups[one] == ANY || Arrays.binarySearch(partners[groups[one]], groups[other]) >= 0;
   }

@@ -69,21 +69,24 @@ final class RegionJoiner {
   }
 
   /** Takes a decision of a member. One that joins acts once both its records have it. */
-  void add(int member, DecisionTable.Entry entry) {
-    if (!entry.joins()) {
-      sides.computeIfAbsent(member, _ -> new IntArrayList(1)).add(entry.mark());
+  void add(int member, int mark, boolean isJoin, boolean wholeEntities) {
+    if (!isJoin) {
+      sides.computeIfAbsent(member, _ -> new IntArrayList(1)).add(mark);
       return;
     }
-    ends.put(entry.mark(), member);
-    if (ends.containsKey(Marks.opposite(entry.mark()))) {
-      (entry.wholeEntities() ? joins : moves).set(Marks.decision(entry.mark()));
+    ends.put(mark, member);
+    if (ends.containsKey(Marks.opposite(mark))) {
+      (wholeEntities ? joins : moves).set(Marks.decision(mark));
     }
   }
 
   /** For each member, the lowest of its entity. */
-  int[] join() {
+  int[] join(Runnable beforePass) {
+    long held = budget.held();
     BitSet forbidden;
     do {
+      budget.hold(held - budget.held());
+      beforePass.run();
       joinMatches();
       WholeJoins whole = new WholeJoins(joins);
       if (!joins.isEmpty()) {
@@ -100,6 +103,11 @@ final class RegionJoiner {
       moves.or(forbidden);
     } while (!forbidden.isEmpty());
     return firsts;
+  }
+
+  /** The numbers of the decisions that have acted as moves. */
+  BitSet moves() {
+    return moves;
   }
 
   /** Whether any join has had to act as a move. */

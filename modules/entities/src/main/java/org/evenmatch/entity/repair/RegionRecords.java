@@ -25,9 +25,9 @@ final class RegionRecords {
   private static final double NANOS_PER_RECORD = 80_000;
 
   /** A column takes so many times its bytes, in arrays that grow by copying. */
-  private static final int GROWTH = 4;
+  static final int GROWTH = 4;
 
-  private static final int RECORD_BYTES = 600;
+  static final int RECORD_BYTES = 600;
 
   private final Map<ByteSlice, Integer> rows = new HashMap<>();
   private final Map<ByteSlice, List<DecisionTable.Entry>> decisions = new HashMap<>();

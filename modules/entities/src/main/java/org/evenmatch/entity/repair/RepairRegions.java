@@ -18,7 +18,6 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.repair.Regions.Entity;
-import org.evenmatch.entity.rows.RecordView;
 import org.evenmatch.entity.stored.EntityRowSender;
 import org.evenmatch.entity.stored.EntityRows;
 import org.evenmatch.entity.stored.EntityTables;
@@ -151,7 +150,7 @@ public record RepairRegions(
         return new RepairedRegion(region, members, new int[members.size()]);
       }
       RegionJoiner joiner = joiner(region, members, records);
-      int[] firsts = joiner.join();
+      int[] firsts = joiner.join(() -> {});
       BitSet withDirty = new BitSet();
       IntStream.range(0, firsts.length)
           .filter(member -> members.get(member).entity().isDirty())
@@ -201,32 +200,25 @@ public record RepairRegions(
         }
       }
       int count = members.size();
-      int[] rows = new int[count];
-      int[] linked = new int[count];
-      int[] single = new int[count];
       int[] origins = new int[count];
       for (int member = 0; member < count; member++) {
-        ByteSlice id = members.get(member).id();
         Entity entity = members.get(member).entity();
-        int source = sources.count() == 0 ? -1 : sources.numberOf(id.toString());
-        rows[member] = records.rowOf(id);
-        linked[member] = rules.spec().acrossSources() ? source : -1;
-        single[member] = rules.rules().onePerSource() ? source + 1 : RecordView.NO_SOURCE;
-        origins[member] =
-            regions.hasChanged(id) || forced.contains(entity) ? RegionJoiner.ALONE : entity.number;
+        boolean alone = regions.hasChanged(members.get(member).id()) || forced.contains(entity);
+        origins[member] = alone ? RegionJoiner.ALONE : entity.number;
       }
-      RegionPairs pairs =
-          new RegionPairs(
-              scorer,
-              records.prepared(),
-              rows,
-              linked,
-              new PossibleMatches(regions, members),
-              budget);
-      RegionJoiner joiner = new RegionJoiner(rules, pairs, single, origins, budget);
+      RegionJoiner joiner =
+          new RegionMembers(members.stream().map(RepairedRegion.Member::id).toList(), sources)
+              .joiner(
+                  rules,
+                  scorer,
+                  records.prepared(),
+                  records::rowOf,
+                  new PossibleMatches(regions, members),
+                  origins,
+                  budget);
       for (int member = 0; member < count; member++) {
         for (DecisionTable.Entry entry : records.decisionsOf(members.get(member).id())) {
-          joiner.add(member, entry);
+          joiner.add(member, entry.mark(), entry.joins(), entry.wholeEntities());
         }
       }
       return joiner;

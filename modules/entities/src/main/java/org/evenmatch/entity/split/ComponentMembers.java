@@ -42,6 +42,16 @@ public record ComponentMembers(
   }
 
   static ComponentMembers read(TaskContext.Partitions input, int partition) {
+    return read(input, partition, true);
+  }
+
+  /** Their {@code ids} have no rows. */
+  static ComponentMembers readWithoutIds(TaskContext.Partitions input, int partition) {
+    return read(input, partition, false);
+  }
+
+  private static ComponentMembers read(
+      TaskContext.Partitions input, int partition, boolean withIds) {
     ColumnBuilder ids = new ColumnBuilder();
     IntArrayList sources = new IntArrayList();
     IntArrayList starts = new IntArrayList();
@@ -52,15 +62,18 @@ public record ComponentMembers(
         partition,
         in -> {
           id.read(in);
+          int member = sources.size();
           sources.add(in.readVarInt());
-          Marks.read(in, ids.rows(), marks);
+          Marks.read(in, member, marks);
           if (in.readByte() == 1) {
-            starts.add(ids.rows());
+            starts.add(member);
           }
-          ids.add(id.bytes, id.start, id.length);
-          ids.endRow();
+          if (withIds) {
+            ids.add(id.bytes, id.start, id.length);
+            ids.endRow();
+          }
         });
-    starts.add(ids.rows());
+    starts.add(sources.size());
     return new ComponentMembers(ids.build(), sources.toIntArray(), marks, starts.toIntArray());
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.entity.component.Components;
+import org.evenmatch.entity.component.ContractionLimits;
 import org.evenmatch.entity.component.ResultShare;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobSpec;
@@ -22,10 +23,12 @@ import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the job's rules and overrides to the components. Each component that could break one goes
- * to its <i>owner</i>, the home of its least id, which joins its matches best first.
+ * to its <i>owner</i>, the home of its least id, which joins its matches best first. If that
+ * would crowd an owner, the large components are {@link ComponentOwners dealt} by size.
  *
  * <p>The owner of a small component gets its records, and scores all their pairs. The owner of a
  * large one gets its matches too if they are few, and tries to {@link SplitSparse finish} it by
@@ -40,11 +43,15 @@ public final class ComponentSplitter {
   /** The decision on the bytes of records that an owner may hold to finish components. */
   public static final String OWNER_MEMORY = "owner-memory";
 
+  /** Smaller components than this fraction of a home's records even out by their hashes. */
+  private static final int DEALT_PER_OWNER = 16;
+
   /** About what two full slices take to score. */
   private static final double SLICE_PAIR_NANOS = 2e7;
 
   private final FlowContext flow;
   private final Components components;
+  private final ContractionLimits sizes;
   private final List<SnapshotParts.Placed> parts;
   private final int owners;
 
@@ -55,7 +62,8 @@ public final class ComponentSplitter {
   private final List<List<FlowContext.Route>> toOwners = new ArrayList<>();
 
   public ComponentSplitter(
-      FlowContext flow, Components components, List<SnapshotParts.Placed> parts) {
+      FlowContext flow, Components components, ContractionLimits sizes, List<SnapshotParts.Placed> parts) {
+    this.sizes = sizes;
     this.flow = flow;
     this.components = components;
     this.parts = parts;
@@ -70,24 +78,9 @@ public final class ComponentSplitter {
     if (onlyParted && !findParted(marks)) {
       return List.of();
     }
-    Stage<Long> members =
-        flow.submit(
-            "members",
-            Long.class,
-            components.atHomes(
-                resolve ->
-                    new SendMembers(
-                        resolve,
-                        marks.get(resolve.home()),
-                        onlyParted ? flow.wholeName(FindMarks.PARTED) : null),
-                List.of()));
     SortMembers.Layout layout = new SortMembers.Layout(components.homes(), parts.size());
-    Stage<SortMembers.Found> sorted =
-        stage(
-            "sort-members",
-            SortMembers.Found.class,
-            components.toHomes(members, 0, 1),
-            owner -> new SortMembers(owner, layout));
+    String only = onlyParted ? flow.wholeName(FindMarks.PARTED) : null;
+    Stage<SortMembers.Found> sorted = sortMembers(layout, marks, only, null);
     List<SortMembers.Found> found = sorted.await().stream().map(Stage.Accepted::summary).toList();
     if (found.stream().allMatch(some -> some.small() + some.large() == 0)) {
       return List.of();
@@ -155,13 +148,44 @@ public final class ComponentSplitter {
               inputs.size(),
               withStored,
               anyUnkeyed,
-              flow.wholeName(SendMatches.BROKEN));
+              flow.wholeName(SendMatches.BROKEN),
+              sizes.memoryAlone());
       tasks.add(Components.task(work, inputs, toOwners.getFirst().get(owner).worker()));
     }
     splits.add(
         components.toHomes(
             flow.submit("split", Long.class, tasks), 0, SplitOutput.PARTITIONS_EACH));
     return splits;
+  }
+
+  /** Brings the members to their owners. If that crowds one, it deals the components and repeats. */
+  private Stage<SortMembers.Found> sortMembers(
+      SortMembers.Layout layout,
+      List<Map<String, int[]>> marks,
+      @Nullable String only,
+      @Nullable String dealt) {
+    String suffix = dealt == null ? "" : "-dealt";
+    List<Task<Long>> senders =
+        components.atHomes(
+            resolve -> new SendMembers(resolve, marks.get(resolve.home()), only, dealt), List.of());
+    long room = dealt == null && owners > 1 ? sizes.memoryAlone() : Long.MAX_VALUE;
+    long leastListed = Math.ceilDiv(sizes.homeRecords(), DEALT_PER_OWNER);
+    Stage<SortMembers.Found> sorted =
+        stage(
+            "sort-members" + suffix,
+            SortMembers.Found.class,
+            components.toHomes(flow.submit("members" + suffix, Long.class, senders), 0, 1),
+            owner -> new SortMembers(owner, layout, room, leastListed));
+    List<SortMembers.Found> found = sorted.await().stream().map(Stage.Accepted::summary).toList();
+    if (found.stream().noneMatch(SortMembers.Found::crowded)) {
+      return sorted;
+    }
+    List<ComponentOwners.Size> listed = found.stream().flatMap(it -> it.listed().stream()).toList();
+    flow.decide(
+        ComponentOwners.DECISION,
+        ComponentOwners.class,
+        () -> ComponentOwners.deal(listed, owners, sizes.homeRecords()));
+    return sortMembers(layout, marks, only, flow.wholeName(ComponentOwners.DECISION));
   }
 
   /** Decides which components the overrides split, and returns whether there are any. */

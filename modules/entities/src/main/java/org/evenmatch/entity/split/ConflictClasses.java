@@ -1,9 +1,7 @@
 package org.evenmatch.entity.split;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.PrimitiveIterator;
@@ -12,10 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Waits;
 import org.evenmatch.entity.component.EntityJob;
-import org.evenmatch.record.Column;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the conflicts of large components without holding any. Members whose conflicts have the
@@ -31,35 +29,48 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** From so many classes on, an entity is tested group by group. */
   private static final int GROUPED_CLASSES = 32;
 
-  /** A class's entries in the tables, beside its record. */
-  private static final int CLASS_BYTES = 300;
-
-  /** That has room for so many keys. */
-  private static final int CLASS_KEYS = 4;
-
   private final double limit;
   private final Outcomes outcomes;
   private final Scorer scorer;
   private final ScoreFloor floor;
 
-  /** A class's number is the row of its record. */
-  private final ComparedRecords records;
+  private final ClassRecords records;
 
   /** The classes that conflict with a record which shares no key with theirs. */
   private final BitSet unkeyed;
 
   private final StoredClassPairs stored;
 
-  private final RowsByKey classesOfKey;
+  private final @Nullable RowsByKey classesOfKey;
   private final Map<GrowingSet, Groups> groupsOfEntity = new WeakHashMap<>();
   private final int[] zeros = new int[LARGEST_BATCH];
   private final int[] fromOne = IntStream.rangeClosed(1, LARGEST_BATCH).toArray();
 
-  /** The first so many classes of an entity, by their {@link ScoreFloor} group. */
+  /**
+   * The first so many classes of an entity, by their {@link ScoreFloor} group. Each group is a ring
+   * of places in the entity's set, so that a class takes few bytes even if it is alone in its group.
+   */
   private static final class Groups {
-    final Int2ObjectOpenHashMap<IntArrayList> classes = new Int2ObjectOpenHashMap<>();
+    final Int2IntOpenHashMap lastOf = new Int2IntOpenHashMap();
+    final IntArrayList next = new IntArrayList();
     final IntArrayList firsts = new IntArrayList();
-    int count;
+
+    void add(int number, int group) {
+      int place = next.size();
+      int last = lastOf.getOrDefault(group, place);
+      lastOf.put(group, place);
+      next.add(place);
+      next.set(place, next.set(last, place));
+      if (last == place) {
+        firsts.add(number);
+      }
+    }
+
+    IntStream places(int group) {
+      int last = lastOf.get(group);
+      return IntStream.iterate(
+          next.getInt(last), place -> place >= 0, place -> place == last ? -1 : next.getInt(place));
+    }
   }
 
   /** Takes a class with its outcome against the one that is tested. */
@@ -67,23 +78,15 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
     boolean holds(int otherClass, long outcome);
   }
 
-  /** Takes one record of each class. */
-  ConflictClasses(EntityJob job, ComparedRecords records, BitSet unkeyed, StoredClassPairs stored) {
+  ConflictClasses(EntityJob job, ClassRecords records, BitSet unkeyed, StoredClassPairs stored) {
     this.stored = stored;
     this.unkeyed = unkeyed;
     this.limit = job.rules().apartBelow();
     this.outcomes = job.outcomes();
     this.scorer = Scorers.create(job.spec().model());
-    this.floor = new ScoreFloor(job.spec().model(), records.fields(), records.size());
+    this.floor = new ScoreFloor(job.spec().model(), records);
     this.records = records;
-    this.classesOfKey = new RowsByKey(records);
-  }
-
-  static long heapBytes(ComparedRecords records) {
-    return records.heapBytes()
-        + (long) CLASS_BYTES * records.size()
-        + RowsByKey.KEY_BYTES
-            * Math.max(0, records.keyCount() - (long) CLASS_KEYS * records.size());
+    this.classesOfKey = records.index(stored.heapBytes());
   }
 
   @Override
@@ -91,45 +94,46 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
     if (stored.anyConflict(one, others)) {
       return true;
     }
-    long[] keys = records.keys(one);
-    if (!unkeyed.get(one)
-        && LongStream.of(keys).map(key -> classesOfKey.get(key).size()).sum() < others.size()) {
-      IntArrayList inBlocks = new IntArrayList();
-      for (long key : keys) {
-        classesOfKey.get(key).intStream().filter(others::contains).forEach(inBlocks::add);
-      }
-      return anyConflict(one, inBlocks);
+    IntArrayList inBlocks = inBlocks(one, others);
+    if (inBlocks != null) {
+      return anyConflict(one, inBlocks.intStream());
     }
     if (others.size() < GROUPED_CLASSES) {
-      return anyConflict(one, others.numbers());
+      return anyConflict(one, others.numbers().intStream());
     }
-    Groups groups = groups(others);
+    Groups groups = groupsOfEntity.computeIfAbsent(others, _ -> new Groups());
+    for (int place = groups.next.size(); place < others.size(); place++) {
+      groups.add(others.get(place), floor.group(others.get(place)));
+    }
     return anyOutcome(
         one,
         groups.firsts.intStream(),
         (first, outcome) ->
-            floor.of(outcome) < limit && anyConflict(one, groups.classes.get(floor.group(first))));
+            floor.of(outcome) < limit
+                && anyConflict(one, groups.places(floor.group(first)).map(others::get)));
   }
 
-  private Groups groups(GrowingSet entity) {
-    Groups groups = groupsOfEntity.computeIfAbsent(entity, _ -> new Groups());
-    for (; groups.count < entity.size(); groups.count++) {
-      int number = entity.get(groups.count);
-      IntArrayList group =
-          groups.classes.computeIfAbsent(floor.group(number), _ -> new IntArrayList(2));
-      if (group.isEmpty()) {
-        groups.firsts.add(number);
-      }
-      group.add(number);
+  /** The others that have one of a class's keys, or null unless that narrows the search. */
+  private @Nullable IntArrayList inBlocks(int one, GrowingSet others) {
+    RowsByKey index = classesOfKey;
+    if (index == null || unkeyed.get(one)) {
+      return null;
     }
-    return groups;
+    long[] keys = records.keys(one);
+    if (LongStream.of(keys).map(key -> index.get(key).size()).sum() >= others.size()) {
+      return null;
+    }
+    IntArrayList found = new IntArrayList();
+    for (long key : keys) {
+      index.get(key).intStream().filter(others::contains).forEach(found::add);
+    }
+    return found;
   }
 
-  private boolean anyConflict(int one, IntList others) {
+  private boolean anyConflict(int one, IntStream others) {
     return anyOutcome(
         one,
         others
-            .intStream()
             .filter(other -> unkeyed.get(one) || records.shareKey(one, other))
             .filter(other -> other != one && !stored.has(one, other)),
         (_, outcome) -> outcomes.score(outcome) < limit);
@@ -144,10 +148,8 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
       while (batch.size() <= size && each.hasNext()) {
         batch.add(each.nextInt());
       }
-      Column[] fields = records.fields();
-      Arrays.setAll(fields, field -> fields[field].select(batch.elements(), 0, batch.size()));
       long[] found = new long[batch.size() - 1];
-      scorer.scorePairs(fields, zeros, fromOne, found.length, found);
+      scorer.scorePairs(records.fields(batch), zeros, fromOne, found.length, found);
       for (int i = 0; i < found.length; i++) {
         if (test.holds(batch.getInt(i + 1), found[i])) {
           return true;

@@ -47,7 +47,9 @@ public final class EntityJoiner {
   private final OptionalLong allSources;
 
   private final EntitySources otherSources;
-  private final GrowingSet[] classes;
+  private final EntityClasses classes;
+  private final GrowingSet spareOfOne = new GrowingSet();
+  private final GrowingSet spareOfOther = new GrowingSet();
 
   /** The {@link Marks} of the decisions that part the members from others. */
   private final GrowingSet[] sides;
@@ -92,7 +94,7 @@ public final class EntityJoiner {
             ? OptionalLong.empty()
             : LongStream.of(firstSources).reduce((some, more) -> some | more);
     otherSources = new EntitySources(others);
-    classes = sets(classOf);
+    classes = new EntityClasses(classOf, next);
     sides = new GrowingSet[count];
     Arrays.fill(sides, empty);
     if (!marks.isEmpty()) {
@@ -131,7 +133,8 @@ public final class EntityJoiner {
     long sources = firstSources[entity];
     return Long.bitCount(sources) == 1
             && otherSources.isEmpty(entity)
-            && classes[entity].size() + sides[entity].size() == 0
+            && classes.isEmpty(entity)
+            && sides[entity].size() == 0
         ? entityOf.length + Long.numberOfTrailingZeros(sources)
         : entity;
   }
@@ -201,21 +204,30 @@ public final class EntityJoiner {
   }
 
   private boolean scoreApart(int a, int b) {
-    if (classes[a].size() > classes[b].size()) {
-      return scoreApart(b, a);
+    if (classes.isEmpty(a) || classes.isEmpty(b)) {
+      return false;
     }
     long pair = (long) Math.min(a, b) << Integer.SIZE | Math.max(a, b);
     if (apart.contains(pair)) {
       return true;
     }
-    for (int i = 0; i < classes[a].size(); i++) {
-      int one = classes[a].get(i);
+    GrowingSet ofA = classes.of(a, spareOfOne);
+    GrowingSet ofB = classes.of(b, spareOfOther);
+    if (ofA.size() > ofB.size() ? anyConflict(ofB, ofA, a) : anyConflict(ofA, ofB, b)) {
+      if (apart.size() == MAX_REMEMBERED) {
+        apart.clear();
+      }
+      apart.add(pair);
+      return true;
+    }
+    return false;
+  }
+
+  private boolean anyConflict(GrowingSet fewer, GrowingSet more, int entityOfMore) {
+    for (int i = 0; i < fewer.size(); i++) {
+      int one = fewer.get(i);
       // A class has no conflict with an entity that holds it too, and that holds no conflict.
-      if ((forced.get(b) || !classes[b].contains(one)) && conflicts.any(one, classes[b])) {
-        if (apart.size() == MAX_REMEMBERED) {
-          apart.clear();
-        }
-        apart.add(pair);
+      if ((forced.get(entityOfMore) || !more.contains(one)) && conflicts.any(one, more)) {
         return true;
       }
     }
@@ -223,6 +235,7 @@ public final class EntityJoiner {
   }
 
   private void absorb(int kept, int gone) {
+    classes.absorb(kept, gone, sizes[kept] + sizes[gone]);
     int member = gone;
     do {
       entityOf[member] = kept;
@@ -234,32 +247,20 @@ public final class EntityJoiner {
     sizes[kept] += sizes[gone];
     firstSources[kept] |= firstSources[gone];
     otherSources.absorb(kept, gone);
-    merge(classes, kept, gone);
-    merge(sides, kept, gone);
+    mergeSides(kept, gone);
     if (forced.get(gone)) {
       forced.set(kept);
     }
   }
 
   /** The larger set takes the other's numbers, so the shared empty one never gets any. */
-  private void merge(GrowingSet[] sets, int kept, int gone) {
-    GrowingSet smaller = sets[kept].size() < sets[gone].size() ? sets[kept] : sets[gone];
-    GrowingSet larger = sets[kept].size() < sets[gone].size() ? sets[gone] : sets[kept];
+  private void mergeSides(int kept, int gone) {
+    GrowingSet smaller = sides[kept].size() < sides[gone].size() ? sides[kept] : sides[gone];
+    GrowingSet larger = sides[kept].size() < sides[gone].size() ? sides[gone] : sides[kept];
     for (int i = 0; i < smaller.size(); i++) {
       larger.add(smaller.get(i));
     }
-    sets[kept] = larger;
-    sets[gone] = empty;
-  }
-
-  private GrowingSet[] sets(int[] values) {
-    GrowingSet[] sets = new GrowingSet[values.length];
-    for (int i = 0; i < values.length; i++) {
-      sets[i] = values[i] == NO_CLASS ? empty : new GrowingSet();
-      if (values[i] != NO_CLASS) {
-        sets[i].add(values[i]);
-      }
-    }
-    return sets;
+    sides[kept] = larger;
+    sides[gone] = empty;
   }
 }

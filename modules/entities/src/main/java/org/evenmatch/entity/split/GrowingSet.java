@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A set of numbers in the order of adding. Most are tiny, and those need no hash table. */
 public final class GrowingSet {
-  private static final int UNHASHED = 8;
+  static final int UNHASHED = 8;
 
   private final IntArrayList numbers = new IntArrayList(1);
   private @Nullable IntSet hashed;
@@ -27,6 +27,11 @@ public final class GrowingSet {
 
   boolean contains(int number) {
     return hashed == null ? numbers.contains(number) : hashed.contains(number);
+  }
+
+  void clear() {
+    numbers.clear();
+    hashed = null;
   }
 
   void add(int number) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /** Finds the records that have a key, in two sorted arrays, as most keys have only one record. */
 final class RowsByKey {
@@ -14,11 +15,11 @@ final class RowsByKey {
   private final long[] keys;
   private final IntList rowList;
 
-  RowsByKey(ComparedRecords records) {
-    keys = new long[records.keyCount()];
+  RowsByKey(int records, int keyCount, IntFunction<long[]> keysOf) {
+    keys = new long[keyCount];
     int[] rows = new int[keys.length];
-    for (int row = 0, next = 0; row < records.size(); row++) {
-      long[] own = records.keys(row);
+    for (int row = 0, next = 0; row < records; row++) {
+      long[] own = keysOf.apply(row);
       System.arraycopy(own, 0, keys, next, own.length);
       Arrays.fill(rows, next, next + own.length, row);
       next += own.length;

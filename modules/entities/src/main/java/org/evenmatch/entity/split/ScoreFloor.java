@@ -1,9 +1,9 @@
 package org.evenmatch.entity.split;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Comparison;
@@ -21,26 +21,34 @@ final class ScoreFloor {
 
   private final ScoreModel model;
   private final Outcomes outcomes;
-  private final int[] groups;
+  private final IntArrayList groups;
+  private final ByteWriter value = new ByteWriter();
 
   /** Whether each comparison reads only fields with few values. */
   private final boolean[] fixed;
 
   private final double[] leastWeights;
 
-  /** Takes the compared fields of so many records. */
-  ScoreFloor(ScoreModel model, Column[] fields, int rows) {
+  ScoreFloor(ScoreModel model, ClassRecords records) {
     this.model = model;
     this.outcomes = new Outcomes(model);
-    List<Column> narrow = new ArrayList<>();
-    Set<String> narrowNames = new HashSet<>();
-    for (int field = 0; field < fields.length; field++) {
-      if (IntStream.of(number(List.of(fields[field]), rows)).allMatch(n -> n < FEW_VALUES)) {
-        narrow.add(fields[field]);
-        narrowNames.add(model.fields().get(field));
-      }
-    }
-    groups = number(narrow, rows);
+    Dictionary[] values = firstValues(records);
+    int[] narrow =
+        IntStream.range(0, values.length).filter(f -> values[f].size() <= FEW_VALUES).toArray();
+    Set<String> narrowNames =
+        IntStream.of(narrow).mapToObj(model.fields()::get).collect(Collectors.toSet());
+    groups = new IntArrayList(records.size());
+    Dictionary seen = new Dictionary(FEW_VALUES);
+    byte[] numbers = new byte[narrow.length];
+    records.forEachBatch(
+        (fields, rows) -> {
+          for (int row = 0; row < rows; row++) {
+            for (int i = 0; i < narrow.length; i++) {
+              numbers[i] = (byte) number(fields[narrow[i]], row, values[narrow[i]]);
+            }
+            groups.add(seen.add(numbers, 0, numbers.length));
+          }
+        });
     fixed = new boolean[model.comparisons().size()];
     leastWeights = new double[fixed.length];
     for (int c = 0; c < fixed.length; c++) {
@@ -54,7 +62,7 @@ final class ScoreFloor {
   }
 
   int group(int row) {
-    return groups[row];
+    return groups.getInt(row);
   }
 
   /** The least that any pair can score whose groups are those of a pair with this outcome. */
@@ -66,18 +74,24 @@ final class ScoreFloor {
     return floor;
   }
 
-  /** Gives the same number to rows that are equal in these fields. */
-  private static int[] number(List<Column> fields, int rows) {
-    Dictionary seen = new Dictionary(FEW_VALUES);
-    ByteWriter values = new ByteWriter();
-    int[] numbers = new int[rows];
-    for (int row = 0; row < rows; row++) {
-      values.truncate(0);
-      for (Column field : fields) {
-        field.writeRow(row, values);
-      }
-      numbers[row] = seen.add(values.array(), 0, values.size());
-    }
-    return numbers;
+  /** Each field's distinct values, up to one more than few. */
+  private Dictionary[] firstValues(ClassRecords records) {
+    Dictionary[] values = new Dictionary[model.fields().size()];
+    Arrays.setAll(values, _ -> new Dictionary(FEW_VALUES));
+    records.forEachBatch(
+        (fields, rows) -> {
+          for (int field = 0; field < values.length; field++) {
+            for (int row = 0; row < rows && values[field].size() <= FEW_VALUES; row++) {
+              var _ = number(fields[field], row, values[field]);
+            }
+          }
+        });
+    return values;
+  }
+
+  private int number(Column field, int row, Dictionary values) {
+    value.truncate(0);
+    field.writeRow(row, value);
+    return values.add(value.array(), 0, value.size());
   }
 }

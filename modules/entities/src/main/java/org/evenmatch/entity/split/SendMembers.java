@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Sends each record of a home that has a match to the owner of its component, with its marks.
  *
  * @param only the decision {@link FindMarks#PARTED}, if only those components are wanted
+ * @param dealt the decision {@link ComponentOwners#DECISION}, unless the owners are the homes
  */
-record SendMembers(ComponentResolver resolve, Map<String, int[]> marks, @Nullable String only)
+record SendMembers(ComponentResolver resolve, Map<String, int[]> marks, @Nullable String only, @Nullable String dealt)
     implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
@@ -24,6 +25,7 @@ record SendMembers(ComponentResolver resolve, Map<String, int[]> marks, @Nullabl
     RecordWriter out = new RecordWriter(context.output(homes.count()));
     Function<IdView, int[]> marksOf = Marks.byId(marks);
     long[] parted = only == null ? null : context.decision(only, long[].class);
+    ComponentOwners owners = dealt == null ? null : context.decision(dealt, ComponentOwners.class);
     resolve.run(
         context,
         (row, component) -> {
@@ -32,7 +34,7 @@ record SendMembers(ComponentResolver resolve, Map<String, int[]> marks, @Nullabl
             row.write(out.bytes);
             component.writeAfter(row.id, out.bytes);
             Marks.write(marksOf.apply(row.id), out.bytes);
-            out.send(homes.of(component));
+            out.send(owners == null ? homes.of(component) : owners.of(component, homes.count()));
           }
         });
     return out.count();

@@ -64,7 +64,7 @@ record SliceMembers(int owner, SortMembers.Layout layout, String finished)
 
   @Override
   public Slices run(TaskContext context) {
-    ComponentMembers members = ComponentMembers.read(context.input(0), layout.kept(true));
+    ComponentMembers members = ComponentMembers.readWithoutIds(context.input(0), layout.kept(true));
     int[] starts = members.starts();
     LongPredicate isOpen = SplitSparse.isOpen(context, finished);
     ComparedRecords scratch = new ComparedRecords(EntityJob.of(context).spec().model());

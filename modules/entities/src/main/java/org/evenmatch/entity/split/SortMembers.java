@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.component.Homes;
@@ -24,8 +25,11 @@ import org.evenmatch.task.Work;
  * those of small and of large components apart. It keeps the {@link ComponentMembers} of both, asks
  * the snapshot's parts for the records that will be scored, and tells the members' homes their
  * numbers, if their stored pairs may be needed.
+ *
+ * @param room an owner whose components may need more together is <i>crowded</i>, and only counts
+ * @param leastListed the components of so many members are listed, so that they can be dealt
  */
-record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> {
+record SortMembers(int owner, Layout layout, long room, long leastListed) implements Work<SortMembers.Found> {
   /** The output's partitions: one for each part, two for each home, and the two tables. */
   record Layout(Homes homes, int parts) {
     int members(int home, boolean large) {
@@ -52,7 +56,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
    *     override parts
    * @param sparse the large components with so few matches that their owner may finish them
    */
-  record Found(int small, int large, long[] brokenLarge, long[] sparse) {}
+  record Found(int small, int large, long[] brokenLarge, long[] sparse, boolean crowded, List<ComponentOwners.Size> listed) {}
 
   /** The rows that an owner got, in the order of arrival. */
   private static final class Rows {
@@ -112,11 +116,42 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     }
   }
 
+  /** Numbers an owner's components, and counts their members. */
+  private static final class Census {
+    final Dictionary ids = new Dictionary(1024);
+    final IntArrayList sizes = new IntArrayList();
+    long mostBytes;
+    boolean crowded;
+
+    int add(IdView member, IdView component, long room) {
+      int number = component.addTo(ids);
+      if (number == sizes.size()) {
+        sizes.add(0);
+      }
+      sizes.elements()[number]++;
+      mostBytes += OwnerMemory.bytes(1, OwnerMemory.CLASS_BYTES + 2L * member.length);
+      crowded = mostBytes > room && sizes.size() > 1;
+      return number;
+    }
+
+    List<ComponentOwners.Size> atLeast(long members) {
+      IdView id = new IdView();
+      return IntStream.range(0, sizes.size())
+          .filter(number -> sizes.getInt(number) >= members)
+          .mapToObj(n -> new ComponentOwners.Size(id.set(ids, n).hash(), sizes.getInt(n)))
+          .toList();
+    }
+  }
+
   @Override
   public Found run(TaskContext context) {
     EntityJob job = EntityJob.of(context);
     EntityRules rules = job.rules();
-    Rows rows = read(context);
+    Census census = new Census();
+    Rows rows = read(context, census);
+    if (census.crowded) {
+      return new Found(0, 0, new long[0], new long[0], true, census.atLeast(leastListed));
+    }
     int[] order = rows.order();
     RecordWriter out = new RecordWriter(context.output(layout.end()));
     int[] counts = new int[2];
@@ -145,12 +180,11 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
         counts[table] += members.length;
       }
     }
-    return new Found(counts[0], counts[1], brokenLarge.toLongArray(), sparse.toLongArray());
+    return new Found(counts[0], counts[1], brokenLarge.toLongArray(), sparse.toLongArray(), false, census.atLeast(leastListed));
   }
 
-  private Rows read(TaskContext context) {
+  private Rows read(TaskContext context, Census census) {
     Rows rows = new Rows();
-    Dictionary components = new Dictionary(1024);
     RecordView row = new RecordView();
     IdView component = new IdView();
     context
@@ -160,8 +194,11 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
             in -> {
               while (in.hasMore()) {
                 component.readAfter(row.read(in), in);
+                int number = census.add(row.id, component, room);
                 Marks.read(in, rows.ids.rows(), rows.marks);
-                rows.add(row, component.addTo(components));
+                if (!census.crowded) {
+                  rows.add(row, number);
+                }
               }
               OwnerMemory.reserve(context, rows.ids.rows(), 2L * rows.ids.byteSize());
             });

@@ -16,6 +16,8 @@ import org.evenmatch.task.Work;
  * <p>The inputs are the member tables and the records, and then the small components' pairs if
  * {@code withStored}. Where a large component breaks a rule, its matches follow, and then the sums
  * of its stored conflicts and of the others, if there are any.
+ *
+ * @param room the heap past which the records of conflict classes spill
  */
 record SplitComponents(
     int owner,
@@ -23,7 +25,8 @@ record SplitComponents(
     int inputs,
     boolean withStored,
     boolean anyUnkeyed,
-    String brokenDecision)
+    String brokenDecision,
+    long room)
     implements Work<Long> {
   private static final int TABLES = 0;
   private static final int RECORDS = 1;
@@ -88,13 +91,44 @@ record SplitComponents(
   }
 
   private void splitLarge(TaskContext context, RecordWriter out) {
-    ComponentMembers members = ComponentMembers.read(context.input(TABLES), layout.kept(true));
-    if (members.size() == 0) {
+    int[] firsts = join(context);
+    if (firsts.length == 0) {
       return;
     }
-    long idBytes = members.ids().byteSize();
-    OwnerMemory.reserve(context, members.size(), idBytes);
-    long[] sums = new long[members.size()];
+    ComponentMembers members = ComponentMembers.read(context.input(TABLES), layout.kept(true));
+    OwnerMemory.reserve(context, members.size(), members.ids().byteSize());
+    long[] broken = context.decision(brokenDecision, long[].class);
+    SplitOutput splits = new SplitOutput(members, layout.homes(), out);
+    for (int c = 0; c < members.components(); c++) {
+      // The other components have sent no matches.
+      if (Arrays.binarySearch(broken, LargeMembers.key(owner, members.starts()[c])) >= 0) {
+        splits.send(c, member -> firsts[member]);
+      }
+    }
+    splits.matches(EntityJob.of(context), context.input(matchesInput()), owner, firsts);
+  }
+
+  /** For each member of a large component, the first of its entity. No id is held meanwhile. */
+  private int[] join(TaskContext context) {
+    ComponentMembers members =
+        ComponentMembers.readWithoutIds(context.input(TABLES), layout.kept(true));
+    int[] classes = new int[members.size()];
+    if (classes.length == 0) {
+      return classes;
+    }
+    OwnerMemory.reserve(context, classes.length, 0);
+    try (ClassRecords records = new ClassRecords(context, classes.length)) {
+      ConflictClasses conflicts = classify(context, classes, records);
+      EntityJoiner joiner = new EntityJoiner(members.sources(), members.marks(), classes, conflicts);
+      new MatchRows(EntityJob.of(context), joiner)
+          .offerAll(context, context.input(matchesInput()), owner);
+      return joiner.firsts();
+    }
+  }
+
+  /** Fills in each member's class, and a record of each class. */
+  private ConflictClasses classify(TaskContext context, int[] classes, ClassRecords records) {
+    long[] sums = new long[classes.length];
     BitSet withUnkeyed = new BitSet();
     for (int input = inputs - 1; input > matchesInput(); input--) {
       FindConflicts.addSums(context.input(input), owner, sums);
@@ -107,54 +141,41 @@ record SplitComponents(
     if (job.needsAllPairs()) {
       StoredClassPairs.refine(job, matches, owner, sums);
     }
-    int[] classes = new int[members.size()];
     Arrays.fill(classes, EntityJoiner.NO_CLASS);
     BitSet unkeyedClasses = new BitSet();
-    ComparedRecords ofClasses = new ComparedRecords(job.spec().model());
     Long2IntOpenHashMap classOfSum = new Long2IntOpenHashMap();
     classOfSum.defaultReturnValue(EntityJoiner.NO_CLASS);
-    readRecords(
-        context,
-        true,
-        (member, record) -> {
-          long sum = sums[(int) member];
-          if (sum != 0 && classOfSum.putIfAbsent(sum, ofClasses.size()) == EntityJoiner.NO_CLASS) {
-            unkeyedClasses.set(ofClasses.size(), withUnkeyed.get((int) member));
-            classes[(int) member] = ofClasses.size();
-            ofClasses.add(record);
-            OwnerMemory.reserve(
-                context, members.size(), idBytes + ConflictClasses.heapBytes(ofClasses));
-          }
-        });
+    records.read(
+        standing ->
+            readRecords(
+                context,
+                true,
+                (key, record) -> {
+                  int member = (int) key;
+                  int next = classOfSum.size();
+                  if (sums[member] != 0
+                      && classOfSum.putIfAbsent(sums[member], next) == EntityJoiner.NO_CLASS) {
+                    unkeyedClasses.set(next, withUnkeyed.get(member));
+                    classes[member] = next;
+                  }
+                  if (classes[member] != EntityJoiner.NO_CLASS) {
+                    standing.accept(record);
+                  }
+                }),
+        room);
     // So far, only the member whose record stands for a class has that class.
     StoredClassPairs stored = new StoredClassPairs();
     if (job.needsAllPairs()) {
-      long held = idBytes + ConflictClasses.heapBytes(ofClasses);
+      long held = records.heapBytes();
       stored.read(
           job,
           matches,
           owner,
           classes,
-          bytes -> OwnerMemory.reserve(context, members.size(), held + bytes));
+          bytes -> OwnerMemory.reserve(context, classes.length, held + bytes));
     }
     Arrays.setAll(classes, member -> classOfSum.get(sums[member]));
-    EntityJoiner joiner =
-        new EntityJoiner(
-            members.sources(),
-            members.marks(),
-            classes,
-            new ConflictClasses(job, ofClasses, unkeyedClasses, stored));
-    new MatchRows(job, joiner).offerAll(context, matches, owner);
-    int[] firsts = joiner.firsts();
-    long[] broken = context.decision(brokenDecision, long[].class);
-    SplitOutput splits = new SplitOutput(members, layout.homes(), out);
-    for (int c = 0; c < members.components(); c++) {
-      // The other components have sent no matches.
-      if (Arrays.binarySearch(broken, LargeMembers.key(owner, members.starts()[c])) >= 0) {
-        splits.send(c, member -> firsts[member]);
-      }
-    }
-    splits.matches(job, matches, owner, firsts);
+    return new ConflictClasses(job, records, unkeyedClasses, stored);
   }
 
   private void readRecords(TaskContext context, boolean large, SortedRecords.Visitor records) {

@@ -70,9 +70,13 @@ final class StoredClassPairs {
                 add(Math.min(standsFor[member], other), Math.max(standsFor[member], other), kind);
               }
             }
-            heapBytes.accept((long) CHUNK_BYTES * chunks.size());
+            heapBytes.accept(heapBytes());
           }
         });
+  }
+
+  long heapBytes() {
+    return (long) CHUNK_BYTES * chunks.size();
   }
 
   boolean has(int one, int other) {

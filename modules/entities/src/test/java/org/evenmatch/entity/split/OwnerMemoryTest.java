@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.HeapTooSmall;
 import org.evenmatch.job.JobFile;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,26 @@ class OwnerMemoryTest {
     assertThatThrownBy(() -> OwnerMemory.reserve(null, 5, Runtime.getRuntime().maxMemory()))
         .isInstanceOfSatisfying(
             Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
+        .isInstanceOf(HeapTooSmall.class)
         .hasMessageContaining("--memory");
+  }
+
+  @Test
+  void membersWithConflictsTakeNoMoreThanIsReservedForThem() {
+    int members = 400_000;
+    int[] classes = IntStream.range(0, members).map(member -> member % 5).toArray();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    EntityJoiner joiner =
+        new EntityJoiner(new int[members], Int2ObjectMaps.emptyMap(), classes, (_, _) -> false);
+    for (int member = 1; member < members; member++) {
+      joiner.offer(member - 1, member);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isBetween(1L, OwnerMemory.bytes(members, 0));
+    assertThat(joiner.firsts()).containsOnly(0);
   }
 
   @Test
@@ -53,7 +73,7 @@ class OwnerMemoryTest {
         new ComparedRecords(JobFile.parse("{dataset: d, blocking: [[k]]}").model());
     records.add(new ByteReader(record.toArray()));
     // A key takes 8 bytes in a list that grows by copying, and 12 in the index.
-    assertThat(ConflictClasses.heapBytes(records)).isBetween(100_000 * 28L, 100_000 * 29L);
+    assertThat(ClassRecords.heapBytes(records)).isBetween(100_000 * 28L, 100_000 * 29L);
   }
 
   @Test
