@@ -51,7 +51,7 @@ A join that an `--apart` or a `--split` forbids acts as a move. A move goes befo
 | Turn all that a pass found forbidden, and start again | Chosen. The entities are exactly those that `--move` in their place gives. |
 
 A later pass can find a join newly forbidden, so passes repeat until none is. That ends, as each turns at least one, and moves alone never contradict an `--apart`: such a set of decisions is refused when it is made.
-Decisions can be built so that each pass frees just one more, and nothing bounds that but their number.
+Decisions can be built so that each pass frees just one more, and nothing bounds that but their number. One task therefore [foresees the later passes](bugs/forbidden-joins-take-a-pass-each.md).
 
 A later pass is the run from changes: the records of the forbidden joins are touched, and the rows that differ go into a patch. So one forbidden join does not double a full run.
 Two things were easy to miss. Tasks read the flow's logged choices by name, and would have read those of the first pass. And records that pass the filter of dirty ids by chance

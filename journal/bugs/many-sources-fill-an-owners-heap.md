@@ -10,4 +10,4 @@
 
 **Test.** `OwnerMemoryTest.membersOfThousandsOfSourcesTakeNoMoreThanIsReservedForThem`. On the real node the case took 17 s, twice. Sixteen full and later jobs with 150 or 600 sources equalled [the oracle](../two-unexplained-differences.md).
 
-**What remains.** There is little room to spare: that node holds about 60 of its 114 MiB without the task. A chain of 600,000, which is just under the limit, froze such a node in one of six runs, and its heap was not examined.
+**What remains.** There is little room to spare: that node holds about 60 of its 114 MiB without the task. A chain of 600,000, which is just under the limit, froze such a node in one of six runs, and its heap was not examined. Each member with conflicts then had a set that nobody counted, which is [mended](component-must-fit-half-a-heap.md); whether that caused the freeze is not known.
