@@ -141,7 +141,11 @@ final class WorkerState {
    * Whether it is known to be ailing and gets nowhere with its last tasks, as on a stalled disk.
    */
   boolean hangs(long now) {
-    return unreliable && !computes && !spare && !held.isEmpty() && now - progressedAt > HANGING_NANOS;
+    return unreliable
+        && !computes
+        && !spare
+        && !held.isEmpty()
+        && now - progressedAt > HANGING_NANOS;
   }
 
   boolean stuck(long now) {

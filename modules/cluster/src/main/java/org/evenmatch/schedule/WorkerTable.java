@@ -147,7 +147,8 @@ final class WorkerTable {
     return new WorkerState(id, nextNumber++, throughput);
   }
 
-  private void change(WorkerState worker, String boot, boolean up, boolean computes, boolean spare, long now) {
+  private void change(
+      WorkerState worker, String boot, boolean up, boolean computes, boolean spare, long now) {
     boolean restarted = !worker.boot.equals(boot);
     if (!restarted && worker.up == up && worker.computes == computes && worker.spare == spare) {
       return;

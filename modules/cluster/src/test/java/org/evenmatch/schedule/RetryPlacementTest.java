@@ -136,7 +136,8 @@ class RetryPlacementTest {
   /** The same with one task that is too dear to move for speed. */
   private RunSchedule submitUnstolen() {
     return submit(
-        List.of(new TaskPlan(() -> new byte[0], List.of(), small.id, 0, UniformStage.SECOND, 1e13)));
+        List.of(
+            new TaskPlan(() -> new byte[0], List.of(), small.id, 0, UniformStage.SECOND, 1e13)));
   }
 
   private RunSchedule submit(List<TaskPlan> plans) {

@@ -57,7 +57,10 @@ final class SilentWorkerTest {
     stage.play(run, 2);
     stage.scheduler.setNodes(
         stage.machines.stream()
-            .map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, true, !m.equals(victim), 1, true, false))
+            .map(
+                m ->
+                    new Scheduler.Node(
+                        m.id, m.id, "boot", 1, true, !m.equals(victim), 1, true, false))
             .toList(),
         stage.now);
     stage.play(run, 5);

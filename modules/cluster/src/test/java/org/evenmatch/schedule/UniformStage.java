@@ -145,7 +145,10 @@ final class UniformStage implements Scheduler.Listener {
   void announce() {
     scheduler.setNodes(
         machines.stream()
-            .map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, !m.spare, m.heap, false, m.spare))
+            .map(
+                m ->
+                    new Scheduler.Node(
+                        m.id, m.id, "boot", 1, m.up, !m.spare, m.heap, false, m.spare))
             .toList(),
         now);
   }

@@ -172,7 +172,11 @@ final class EntityStages {
             moved.joins().toLongArray(),
             new Budget.Limits(bytes, FORESEEN_PASS_NANOS));
     return BitSet.valueOf(
-        chain.submit("moves", long[].class, List.of(dirty.task(work))).await().getFirst().summary());
+        chain
+            .submit("moves", long[].class, List.of(dirty.task(work)))
+            .await()
+            .getFirst()
+            .summary());
   }
 
   /** All of a snapshot's sources, if the job minds any. */

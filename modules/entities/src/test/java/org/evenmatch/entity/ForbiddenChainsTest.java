@@ -39,7 +39,9 @@ class ForbiddenChainsTest {
   }
 
   @Test
-  @KnownIssue(value = "records that one task cannot hold take a pass a join", failsAt = "the stages")
+  @KnownIssue(
+      value = "records that one task cannot hold take a pass a join",
+      failsAt = "the stages")
   void norDoesOneThatOutgrowsATask() {
     int memory = 20_000;
     assertThat(stagesOfChain(40, memory)).as("the stages").isLessThan(2 * stagesOfChain(3, memory));

@@ -123,7 +123,8 @@ public record FindMoves(
         listed,
         _ -> fields,
         chunk -> {
-          budget.hold((1L + (long) RegionRecords.GROWTH * preparer.growth()) * Chunks.rawBytes(chunk));
+          budget.hold(
+              (1L + (long) RegionRecords.GROWTH * preparer.growth()) * Chunks.rawBytes(chunk));
           ids.addAll(chunk.ids());
           for (int field = 0; field < fields.size(); field++) {
             values.get(field).addAll(chunk.field(fields.get(field)));

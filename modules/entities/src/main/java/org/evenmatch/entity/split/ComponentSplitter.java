@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the job's rules and overrides to the components. Each component that could break one goes
- * to its <i>owner</i>, the home of its least id, which joins its matches best first. If that
- * would crowd an owner, the large components are {@link ComponentOwners dealt} by size.
+ * to its <i>owner</i>, the home of its least id, which joins its matches best first. If that would
+ * crowd an owner, the large components are {@link ComponentOwners dealt} by size.
  *
  * <p>The owner of a small component gets its records, and scores all their pairs. The owner of a
  * large one gets its matches too if they are few, and tries to {@link SplitSparse finish} it by
@@ -62,7 +62,10 @@ public final class ComponentSplitter {
   private final List<List<FlowContext.Route>> toOwners = new ArrayList<>();
 
   public ComponentSplitter(
-      FlowContext flow, Components components, ContractionLimits sizes, List<SnapshotParts.Placed> parts) {
+      FlowContext flow,
+      Components components,
+      ContractionLimits sizes,
+      List<SnapshotParts.Placed> parts) {
     this.sizes = sizes;
     this.flow = flow;
     this.components = components;
@@ -158,7 +161,9 @@ public final class ComponentSplitter {
     return splits;
   }
 
-  /** Brings the members to their owners. If that crowds one, it deals the components and repeats. */
+  /**
+   * Brings the members to their owners. If that crowds one, it deals the components and repeats.
+   */
   private Stage<SortMembers.Found> sortMembers(
       SortMembers.Layout layout,
       List<Map<String, int[]>> marks,

@@ -48,7 +48,8 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
 
   /**
    * The first so many classes of an entity, by their {@link ScoreFloor} group. Each group is a ring
-   * of places in the entity's set, so that a class takes few bytes even if it is alone in its group.
+   * of places in the entity's set, so that a class takes few bytes even if it is alone in its
+   * group.
    */
   private static final class Groups {
     final Int2IntOpenHashMap lastOf = new Int2IntOpenHashMap();

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param only the decision {@link FindMarks#PARTED}, if only those components are wanted
  * @param dealt the decision {@link ComponentOwners#DECISION}, unless the owners are the homes
  */
-record SendMembers(ComponentResolver resolve, Map<String, int[]> marks, @Nullable String only, @Nullable String dealt)
+record SendMembers(
+    ComponentResolver resolve,
+    Map<String, int[]> marks,
+    @Nullable String only,
+    @Nullable String dealt)
     implements Work<Long> {
   @Override
   public Long run(TaskContext context) {

@@ -29,7 +29,8 @@ import org.evenmatch.task.Work;
  * @param room an owner whose components may need more together is <i>crowded</i>, and only counts
  * @param leastListed the components of so many members are listed, so that they can be dealt
  */
-record SortMembers(int owner, Layout layout, long room, long leastListed) implements Work<SortMembers.Found> {
+record SortMembers(int owner, Layout layout, long room, long leastListed)
+    implements Work<SortMembers.Found> {
   /** The output's partitions: one for each part, two for each home, and the two tables. */
   record Layout(Homes homes, int parts) {
     int members(int home, boolean large) {
@@ -56,7 +57,13 @@ record SortMembers(int owner, Layout layout, long room, long leastListed) implem
    *     override parts
    * @param sparse the large components with so few matches that their owner may finish them
    */
-  record Found(int small, int large, long[] brokenLarge, long[] sparse, boolean crowded, List<ComponentOwners.Size> listed) {}
+  record Found(
+      int small,
+      int large,
+      long[] brokenLarge,
+      long[] sparse,
+      boolean crowded,
+      List<ComponentOwners.Size> listed) {}
 
   /** The rows that an owner got, in the order of arrival. */
   private static final class Rows {
@@ -180,7 +187,13 @@ record SortMembers(int owner, Layout layout, long room, long leastListed) implem
         counts[table] += members.length;
       }
     }
-    return new Found(counts[0], counts[1], brokenLarge.toLongArray(), sparse.toLongArray(), false, census.atLeast(leastListed));
+    return new Found(
+        counts[0],
+        counts[1],
+        brokenLarge.toLongArray(),
+        sparse.toLongArray(),
+        false,
+        census.atLeast(leastListed));
   }
 
   private Rows read(TaskContext context, Census census) {

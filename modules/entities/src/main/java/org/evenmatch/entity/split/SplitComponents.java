@@ -119,7 +119,8 @@ record SplitComponents(
     OwnerMemory.reserve(context, classes.length, 0);
     try (ClassRecords records = new ClassRecords(context, classes.length)) {
       ConflictClasses conflicts = classify(context, classes, records);
-      EntityJoiner joiner = new EntityJoiner(members.sources(), members.marks(), classes, conflicts);
+      EntityJoiner joiner =
+          new EntityJoiner(members.sources(), members.marks(), classes, conflicts);
       new MatchRows(EntityJob.of(context), joiner)
           .offerAll(context, context.input(matchesInput()), owner);
       return joiner.firsts();
