@@ -39,7 +39,7 @@ final class PageDecoder {
 
   private CodePage decode(byte[] stored) {
     Decoded known = last;
-    if (known == null || known.stored != stored) {
+    if (known == null || !Arrays.equals(known.stored, stored)) {
       known = new Decoded(stored, CodePage.readFrom(new ByteReader(stored)));
       last = known;
     }
