@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Retry;
@@ -200,6 +201,12 @@ final class LeaderSession implements Leadership {
 
   private void writeEntry() {
     List<Proposal> batch = nextBatch();
+    try (var _ = Supervisor.watch("the log writer")) {
+      write(batch);
+    }
+  }
+
+  private void write(List<Proposal> batch) {
     List<byte[]> commands =
         batch.stream().map(Proposal::command).filter(command -> command.length > 0).toList();
     try {

@@ -83,8 +83,8 @@ public final class HeartbeatSender implements AutoCloseable {
   }
 
   public void start() {
-    threads.add(Threads.repeat("heartbeat", Duration.ZERO, this::heartbeat));
-    threads.add(Threads.repeat("leader-search", RETRY, this::search));
+    threads.add(Threads.repeatWatched("heartbeat", Duration.ZERO, this::heartbeat));
+    threads.add(Threads.repeatWatched("leader-search", RETRY, this::search));
     threads.add(Threads.repeat("link-monitor", LinkMonitor.ROUND, this::checkLinks));
   }
 
@@ -199,7 +199,8 @@ public final class HeartbeatSender implements AutoCloseable {
     LeaderRef leader = link.known();
     try {
       HeartbeatRequest.Answer answer =
-          link.callOnce(leader, HeartbeatRequest.OPERATION, nextHeartbeat(), LeaderClient.TIMEOUT);
+          link.callWithin(
+              leader, HeartbeatRequest.OPERATION, nextHeartbeat(), LeaderClient.TIMEOUT);
       if (answer.leader().generation() != leader.generation()) {
         // Only a hint tells whether this node may follow it.
         link.forget(leader);

@@ -11,8 +11,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.Ancestry;
@@ -233,6 +235,31 @@ public final class LeaderClient {
   }
 
   <Q, A> A callOnce(LeaderRef leader, Operation<Q, A> operation, Q request, Duration timeout) {
+    return callOnce(leader, operation, request, timeout, Threads::get);
+  }
+
+  /** The same, but it also ends on time if the call hangs outside a socket, as in a name server. */
+  <Q, A> A callWithin(LeaderRef leader, Operation<Q, A> operation, Q request, Duration timeout) {
+    return callOnce(
+        leader,
+        operation,
+        request,
+        timeout,
+        answer -> {
+          // A new connection has the time-out for each of its steps.
+          if (!Threads.await(answer, timeout.multipliedBy(2))) {
+            throw Failure.notNow("the leader did not answer " + operation.name() + " in time");
+          }
+          return Threads.get(answer);
+        });
+  }
+
+  private <Q, A> A callOnce(
+      LeaderRef leader,
+      Operation<Q, A> operation,
+      Q request,
+      Duration timeout,
+      Function<Future<A>, A> waiter) {
     if (leader.equals(LeaderRef.NONE)) {
       throw Failure.notNow("this node has not found the cluster's leader");
     }
@@ -258,7 +285,7 @@ public final class LeaderClient {
               }
             });
     try {
-      return Threads.get(answer);
+      return waiter.apply(answer);
     } finally {
       unwatch(answer);
       // An interrupt closes the connection, and a gateway's is still of use.

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,10 @@ public final class Retry {
     }
   }
 
-  /** Runs a step of background work. If it fails, this logs why, pauses, and returns false. */
+  /**
+   * Runs a step of background work. If it fails, this logs why, pauses, and returns false. A class
+   * that has failed to load stays so, and then the {@link Supervisor} ends the node.
+   */
   public static boolean attempt(String name, Runnable step) {
     return attempt(name, step, new LastLogged());
   }
@@ -82,7 +86,10 @@ public final class Retry {
     try {
       step.run();
       return true;
-    } catch (RuntimeException e) {
+    } catch (LinkageError | OutOfMemoryError e) {
+      Supervisor.ended(name, e);
+      throw e;
+    } catch (RuntimeException | Error e) {
       if (Thread.currentThread().isInterrupted()) {
         return false;
       }

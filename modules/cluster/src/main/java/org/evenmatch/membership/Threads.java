@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 
 /** The few ways in which membership and consensus wait and work in the background. */
 public final class Threads {
@@ -22,6 +23,23 @@ public final class Threads {
   /** Repeats a step on a thread of its own, with a pause after each, until it is interrupted. */
   public static Thread repeat(String name, Duration pause, Runnable step) {
     return Thread.ofPlatform().daemon().name(name).start(() -> Retry.repeat(name, pause, step));
+  }
+
+  /** The same for a step whose waits all have limits. The node ends if one stands still. */
+  public static Thread repeatWatched(String name, Duration pause, Runnable step) {
+    Runnable loop =
+        () -> {
+          try (Supervisor.Watch watch = Supervisor.watch("the thread " + name)) {
+            Retry.repeat(
+                name,
+                pause,
+                () -> {
+                  watch.progress();
+                  step.run();
+                });
+          }
+        };
+    return Thread.ofPlatform().daemon().name(name).start(loop);
   }
 
   public static void sleep(Duration time) {

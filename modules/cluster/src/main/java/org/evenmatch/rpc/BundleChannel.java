@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's calls to one node. It trades bundles with the node for as long as any is open. */
@@ -67,7 +68,7 @@ final class BundleChannel {
     unsent.add(new Bundle.Call(nextCall, operation, request));
     if (!trading) {
       trading = true;
-      Thread.ofVirtual().name("rpc-bundles").start(this::trade);
+      Thread.ofVirtual().name("rpc-bundles").start(Supervisor.lasting("the gateway", this::trade));
     }
     return nextCall++;
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import jdk.net.ExtendedSocketOptions;
+import org.evenmatch.base.Supervisor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * their peer's name no longer has.
  */
 final class SocketWatchdog implements AutoCloseable {
+  private static final String NAME = "the timer of calls";
   private static final Duration TICK = Duration.ofMillis(100);
 
   /** Longer than a heartbeat of a small cluster is held, so that calm nodes look nothing up. */
@@ -45,7 +47,7 @@ final class SocketWatchdog implements AutoCloseable {
 
   SocketWatchdog(Resolver resolver) {
     this.resolver = resolver;
-    Thread.ofPlatform().daemon().name("rpc-watchdog").start(this::patrol);
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(Supervisor.lasting(NAME, this::patrol));
   }
 
   Socket watch(SocketChannel channel, Duration timeout) throws IOException {
@@ -78,20 +80,27 @@ final class SocketWatchdog implements AutoCloseable {
   }
 
   private void patrol() {
-    while (!closed) {
-      LockSupport.parkNanos(TICK.toNanos());
-      long now = now();
-      for (Socket socket : sockets) {
-        if (socket.deadline < now) {
-          socket.expired = true;
-          socket.close();
-        }
-        InetSocketAddress target = socket.target;
-        if (target != null
-            && socket.waitingSince < now - LOOK_UP_AFTER.toNanos()
-            && lookingUp.add(target)) {
-          Thread.startVirtualThread(() -> closeIfMoved(target));
-        }
+    try (Supervisor.Watch watch = Supervisor.watch(NAME)) {
+      while (!closed) {
+        LockSupport.parkNanos(TICK.toNanos());
+        closeLate();
+        watch.progress();
+      }
+    }
+  }
+
+  private void closeLate() {
+    long now = now();
+    for (Socket socket : sockets) {
+      if (socket.deadline < now) {
+        socket.expired = true;
+        socket.close();
+      }
+      InetSocketAddress target = socket.target;
+      if (target != null
+          && socket.waitingSince < now - LOOK_UP_AFTER.toNanos()
+          && lookingUp.add(target)) {
+        Thread.startVirtualThread(() -> closeIfMoved(target));
       }
     }
   }

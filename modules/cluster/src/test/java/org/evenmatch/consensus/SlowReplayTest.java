@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
+import org.evenmatch.base.Supervisor;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
@@ -277,5 +278,23 @@ final class SlowReplayTest {
   private RaftNodeReport promise() {
     RaftNodeManager.Seal seal = new RaftNodeManager.Seal(HELLO, ++generation);
     return rpc.call(address, RaftNodeManager.SEAL, seal, RaftNodeManager.TIMEOUT);
+  }
+
+  @Test
+  void aStopIsWatchedUntilItHasSucceeded() {
+    ServerStop stop = new ServerStop("watched");
+    Runnable close =
+        () -> {
+          if (applied.incrementAndGet() < 2) {
+            throw new IllegalStateException("no descriptor");
+          }
+        };
+    String name = "the stop of the Raft server of watched";
+
+    assertThatThrownBy(() -> stop.begin(close)).hasMessageContaining("no descriptor");
+    assertThat(Supervisor.tick(1)).contains(name);
+
+    stop.requireDone();
+    assertThat(Supervisor.tick(1)).doesNotContain(name);
   }
 }

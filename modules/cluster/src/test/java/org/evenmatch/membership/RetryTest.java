@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -68,5 +70,26 @@ final class RetryTest {
     assertThat(log.list)
         .map(ILoggingEvent::getFormattedMessage)
         .containsOnlyOnce("saving: full", "saving: silent");
+  }
+
+  @Test
+  void onlyAnErrorThatLastsEndsALoopAndTheSupervisorHearsOfIt() {
+    List<String> ended = new CopyOnWriteArrayList<>();
+    Iterator<Error> errors =
+        List.of(new StackOverflowError(), new InternalError(), new NoClassDefFoundError())
+            .iterator();
+    Runnable step =
+        () -> {
+          throw errors.next();
+        };
+    Supervisor.onEnd((name, _) -> ended.add(name));
+    try {
+      assertThatThrownBy(() -> Retry.repeat("beating", Duration.ZERO, step))
+          .isInstanceOf(NoClassDefFoundError.class);
+    } finally {
+      Supervisor.onEnd((_, _) -> {});
+    }
+
+    assertThat(ended).containsOnlyOnce("beating");
   }
 }

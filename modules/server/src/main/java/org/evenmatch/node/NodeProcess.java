@@ -28,6 +28,7 @@ public final class NodeProcess {
 
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
+    NodeLog.neverBlock();
     OutOfMemoryHandler.haltsThisProcess();
     Compression.load();
     FormatVersion.awaitCluster();
@@ -44,6 +45,7 @@ public final class NodeProcess {
             config.probePort() == 0
                 ? null
                 : new ProbeServer(listen.host(), config.probePort(), cluster)) {
+      NodeWatchdog.start(folder, cluster);
       LOG.info("node {} listens on {}", config.name(), listen);
       if (!Threads.await(cluster.joined(), STAND_IN_AFTER)) {
         rpc.mount(new StartupApi(config.name(), cluster::trouble));

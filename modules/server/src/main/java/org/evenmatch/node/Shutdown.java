@@ -49,6 +49,7 @@ final class Shutdown implements AutoCloseable {
     } catch (InterruptedException _) {
       // The process ends all the same.
     } finally {
+      NodeLog.drain();
       Runtime.getRuntime().halt(0);
     }
   }

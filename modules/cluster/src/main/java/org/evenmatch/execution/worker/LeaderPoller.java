@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.AttemptResult;
@@ -22,7 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderPoller<H> implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderPoller.class);
+  private static final String NAME = "the poller of tasks";
   private static final long RETRY_MILLIS = 200;
+
+  /** The loop wakes this often, to show that it can get its lock. */
+  private static final long GLANCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Each needs a connection, and opening more would only burden a leader that is behind. */
   private static final int MAX_CALLS = 2;
@@ -53,7 +58,7 @@ final class LeaderPoller<H> implements AutoCloseable {
   }
 
   void start() {
-    calls.execute(this::keepInTouch);
+    calls.execute(Supervisor.lasting(NAME, this::keepInTouch));
   }
 
   synchronized void finish(long attempt, AttemptResult result) {
@@ -76,11 +81,12 @@ final class LeaderPoller<H> implements AutoCloseable {
   }
 
   private synchronized void keepInTouch() {
-    try {
+    try (Supervisor.Watch watch = Supervisor.watch(NAME)) {
       while (!closed) {
-        long pause = awaited != 0 || heldBack ? Long.MAX_VALUE / 2 : nextSyncAt - System.nanoTime();
+        watch.progress();
+        long pause = awaited != 0 || heldBack ? GLANCE_NANOS : nextSyncAt - System.nanoTime();
         if (pause > 0) {
-          TimeUnit.NANOSECONDS.timedWait(this, pause);
+          TimeUnit.NANOSECONDS.timedWait(this, Math.min(pause, GLANCE_NANOS));
         } else {
           send();
         }
@@ -95,32 +101,45 @@ final class LeaderPoller<H> implements AutoCloseable {
     if (heldBack) {
       return;
     }
-    openCalls++;
-    WorkerReport report = attempts.report(tallies.get());
-    awaited = report.sequence();
-    calls.execute(
-        () -> {
-          Assignments assignments = Assignments.none(RETRY_MILLIS);
-          try {
-            assignments = leader.apply(report);
-          } catch (Failure e) {
-            LOG.debug("no assignments from the leader: {}", e.getMessage());
-          } finally {
-            answered(report, assignments);
-          }
-        });
+    try {
+      WorkerReport report = attempts.report(tallies.get());
+      calls.execute(() -> call(report));
+      openCalls++;
+      awaited = report.sequence();
+    } catch (RuntimeException e) {
+      LOG.error("cannot report to the leader", e);
+      pause(RETRY_MILLIS);
+    }
+  }
+
+  private void call(WorkerReport report) {
+    Assignments assignments = Assignments.none(RETRY_MILLIS);
+    try {
+      assignments = leader.apply(report);
+    } catch (Failure e) {
+      LOG.debug("no assignments from the leader: {}", e.getMessage());
+    } finally {
+      answered(report, assignments);
+    }
+  }
+
+  /** Leaves the next message to the loop. */
+  private synchronized void pause(long millis) {
+    awaited = 0;
+    nextSyncAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+    notifyAll();
   }
 
   private synchronized void answered(WorkerReport report, Assignments assignments) {
     openCalls--;
     if (awaited == report.sequence()) {
-      awaited = 0;
-      nextSyncAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(assignments.pauseMillis());
-      notifyAll();
+      pause(assignments.pauseMillis());
     }
-    if (!closed) {
-      boolean disputed = attempts.obey(assignments);
-      if (heldBack || disputed) {
+    boolean disputed = false;
+    try {
+      disputed = !closed && attempts.obey(assignments);
+    } finally {
+      if (!closed && (heldBack || disputed)) {
         send();
       }
     }
