@@ -137,6 +137,11 @@ final class RaftNodeManager implements AutoCloseable {
     }
     logs.forEach(log -> promised = Math.max(promised, log.generation()));
     ballast = new Ballast(root, () -> DiskSpace.of(folder.path()).free());
+    folder
+        .disk()
+        .alsoAwait(
+            () ->
+                replica().ifPresent(it -> LogFlush.await(it.division().getRaftLog(), it::voting)));
     watcher = Threads.repeat("raft-watch", WATCH_PERIOD, this::watch);
     if (!logs.isEmpty()) {
       // This node will probably vote again, and has to wait for the others first.
@@ -220,7 +225,14 @@ final class RaftNodeManager implements AutoCloseable {
     if (superseded()) {
       stopIfSuperseded();
     }
+    if (stopping.hasFailed()) {
+      stopAgain();
+    }
     replica().filter(RaftReplica::voting).ifPresent(RaftReplica::snapshotIfSlowToReplay);
+  }
+
+  private synchronized void stopAgain() {
+    stopping.requireDone();
   }
 
   private boolean superseded() {

@@ -2,6 +2,8 @@ package org.evenmatch.membership;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.evenmatch.base.DiskSpace;
@@ -12,12 +14,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices a disk that fails or stalls under a live process, by a small synced write now and then.
- * Time is counted in ticks of its own thread, so a pause of the process is no stall.
+ * It also waits for the Raft log's writes and the reads of copies that are under way. Time is
+ * counted in ticks of its own thread, so a pause of the process is no stall.
  */
 public final class DiskMonitor {
   static final int STALL_TICKS = 20;
   static final int FAILURES = 3;
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+
+  /** On a virtual thread, a probe that gets no carrier would pass for a stalled disk. */
+  private static final Executor PROBES =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-probe").factory());
 
   /** A write that returns once it is on the disk. */
   interface Probe {
@@ -28,6 +35,8 @@ public final class DiskMonitor {
   private final Duration tick;
   private final Vitals vitals = new Vitals();
   private volatile @Nullable String fault;
+  private volatile Runnable logSync = () -> {};
+  private volatile String awaited = "";
   private int failures;
 
   DiskMonitor(Probe probe, Duration tick) {
@@ -38,6 +47,11 @@ public final class DiskMonitor {
   /** Watches until the thread is interrupted. */
   public Thread start() {
     return Threads.repeat("disk-monitor", tick, this::step);
+  }
+
+  /** Has each probe also wait for the Raft log, whose syncs may hang while other writes work. */
+  public void alsoAwait(Runnable pendingLogWrites) {
+    logSync = pendingLogWrites;
   }
 
   public Vitals vitals() {
@@ -55,7 +69,7 @@ public final class DiskMonitor {
     if (known != null) {
       throw Failure.notNow("its disk " + known);
     }
-    String error = Threads.get(startProbe(probe));
+    String error = Threads.get(startProbe(probe, Thread::startVirtualThread));
     if (!error.isEmpty()) {
       throw failing(error);
     }
@@ -71,14 +85,20 @@ public final class DiskMonitor {
   }
 
   void step() {
-    Future<String> error = startProbe(this::timedProbe);
+    awaited = "a write";
+    Future<String> error = startProbe(this::wholeProbe, PROBES);
     int ticks = 0;
     while (!Threads.await(error, tick)) {
       if (Thread.currentThread().isInterrupted()) {
         return;
       }
-      if (++ticks == STALL_TICKS) {
-        report("has not finished a write in " + tick.multipliedBy(ticks).toSeconds() + " s");
+      if (++ticks % STALL_TICKS == 0) {
+        report(
+            "has not finished "
+                + awaited
+                + " in "
+                + tick.multipliedBy(STALL_TICKS).toSeconds()
+                + " s");
       }
     }
     String message = Threads.get(error);
@@ -94,16 +114,20 @@ public final class DiskMonitor {
     }
   }
 
-  private void timedProbe() throws IOException {
+  private void wholeProbe() throws IOException {
     vitals.syncs().begin();
     try {
       probe.write();
     } finally {
       vitals.syncs().end();
     }
+    awaited = "a write of the Raft log";
+    logSync.run();
+    awaited = "a read";
+    PendingRead.awaitAll(tick);
   }
 
-  private static Future<String> startProbe(Probe probe) {
+  private static Future<String> startProbe(Probe probe, Executor threads) {
     FutureTask<String> error =
         new FutureTask<>(
             () -> {
@@ -114,13 +138,15 @@ public final class DiskMonitor {
                 return DiskSpace.ranOut(e) ? "" : e.toString();
               }
             });
-    Thread.ofVirtual().name("disk-probe").start(error);
+    threads.execute(error);
     return error;
   }
 
   /** The log may be on that disk, so it comes last. */
   private void report(String what) {
-    fault = what;
-    LOG.error("this node counts as down, as its disk {}", what);
+    if (!what.equals(fault)) {
+      fault = what;
+      LOG.error("this node counts as down, as its disk {}", what);
+    }
   }
 }

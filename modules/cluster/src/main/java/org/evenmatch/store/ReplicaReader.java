@@ -57,7 +57,7 @@ final class ReplicaReader implements FileSource {
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final FileLookup lookup;
-  private final OwnCopies own;
+  private final TimedReads own;
   private final HedgeDelay hedges = new HedgeDelay(SHORTEST_HEDGE);
 
   /** The holders of files that have moved since their hints were written down, by name. */
@@ -69,7 +69,7 @@ final class ReplicaReader implements FileSource {
     this.rpc = rpc;
     this.disk = disk;
     this.lookup = lookup;
-    this.own = own;
+    this.own = new TimedReads(own);
   }
 
   @Override
@@ -94,11 +94,11 @@ final class ReplicaReader implements FileSource {
     }
 
     byte[] run() {
-      boolean slowDisk = nodes.isAvoided(nodes.self());
+      boolean slowDisk = nodes.isAvoided(nodes.self()) || own.isStuck();
       if (!slowDisk) {
         fromOwnCopy();
       }
-      if (fromUntried(file.holders(), nodes::isTrusted)
+      if (fromUntried(file.holders(), it -> !it.equals(nodes.self()) && nodes.isTrusted(it))
           || (slowDisk && fromOwnCopy())
           || fromUntried(file.holders(), nodes::isUp)) {
         if (problems.containsValue(BAD_COPY)) {
@@ -253,7 +253,7 @@ final class ReplicaReader implements FileSource {
       StoreNodes.checkInterrupt();
       try {
         if (node.equals(nodes.self())) {
-          fromDisk();
+          fromDisk(idle);
         } else {
           fromPeer(node, idle);
         }
@@ -268,11 +268,12 @@ final class ReplicaReader implements FileSource {
       return done == bytes.length;
     }
 
-    private void fromDisk() {
+    private void fromDisk(Duration idle) {
       own.read(
           file.name(),
           offset + done,
           bytes.length - done,
+          idle,
           (chunk, from, count) -> {
             System.arraycopy(chunk, from, bytes, done, count);
             done += count;

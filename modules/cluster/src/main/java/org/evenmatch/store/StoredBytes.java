@@ -11,6 +11,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.membership.PendingRead;
 
 /** An open file, for the thread that opened it. */
 class StoredBytes implements Closeable {
@@ -20,13 +21,17 @@ class StoredBytes implements Closeable {
   }
 
   final FileChannel channel;
+  private final Path file;
 
-  private StoredBytes(FileChannel channel) {
-    this.channel = channel;
+  private StoredBytes(Path file, OpenOption... options) throws IOException {
+    this.file = file;
+    try (var _ = PendingRead.begin(file)) {
+      channel = FileChannel.open(file, options);
+    }
   }
 
   static StoredBytes cached(Path file) throws IOException {
-    return new StoredBytes(FileChannel.open(file));
+    return new StoredBytes(file);
   }
 
   /**
@@ -41,8 +46,7 @@ class StoredBytes implements Closeable {
         if (block.get() == 0) {
           block.set(Math.toIntExact(Files.getFileStore(file).getBlockSize()));
         }
-        return new Direct(
-            FileChannel.open(file, StandardOpenOption.READ, direct()), block.get(), windowBytes);
+        return new Direct(file, block.get(), windowBytes);
       } catch (NoSuchFileException e) {
         throw e;
       } catch (IOException | UnsupportedOperationException e) {
@@ -67,9 +71,11 @@ class StoredBytes implements Closeable {
 
   /** Fills a buffer as far as the file goes, and flips it. */
   final ByteBuffer readAt(long position, ByteBuffer buffer) throws IOException {
-    int count = 0;
-    while (buffer.hasRemaining() && count >= 0) {
-      count = read(buffer, position + buffer.position());
+    try (var _ = PendingRead.begin(file)) {
+      int count = 0;
+      while (buffer.hasRemaining() && count >= 0) {
+        count = read(buffer, position + buffer.position());
+      }
     }
     return buffer.flip();
   }
@@ -91,8 +97,8 @@ class StoredBytes implements Closeable {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long start;
 
-    Direct(FileChannel channel, int block, int windowBytes) {
-      super(channel);
+    Direct(Path file, int block, int windowBytes) throws IOException {
+      super(file, StandardOpenOption.READ, direct());
       this.windowBytes = windowBytes;
       this.block = block;
     }

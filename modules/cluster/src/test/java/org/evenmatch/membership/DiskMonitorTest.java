@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -78,6 +79,54 @@ class DiskMonitorTest {
     error.set(message);
     for (int i = 0; i < times; i++) {
       monitor.step();
+    }
+  }
+
+  @Test
+  void aSyncThatHangsOnlyInTheRaftLogIsAFault() {
+    CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+    DiskMonitor stalling = new DiskMonitor(() -> {}, Duration.ofMillis(5));
+    stalling.alsoAwait(thawed::join);
+
+    assertFaultUntil(stalling, "a write of the Raft log", () -> thawed.complete(true));
+  }
+
+  @Test
+  void aReadThatHangsIsAFaultAndNoOtherFollowsIt() throws IOException {
+    Path file = Path.of("stuck");
+    PendingRead read = PendingRead.begin(file);
+
+    assertFaultUntil(
+        new DiskMonitor(() -> {}, Duration.ofMillis(5)),
+        "a read",
+        () -> {
+          assertThatThrownBy(() -> readUntilRefused(file)).hasMessageContaining("has not returned");
+          read.close();
+        });
+
+    PendingRead.begin(file).close();
+  }
+
+  private static void readUntilRefused(Path file) throws IOException {
+    while (true) {
+      PendingRead.begin(file).close();
+      Threads.sleep(Duration.ofMillis(5));
+    }
+  }
+
+  /** A busy machine may make a probe stall in an earlier step first. */
+  private static void assertFaultUntil(DiskMonitor stalling, String what, Runnable thaw) {
+    Thread thread = stalling.start();
+    try {
+      while (!String.valueOf(stalling.fault()).contains("has not finished " + what)) {
+        Threads.sleep(Duration.ofMillis(5));
+      }
+      thaw.run();
+      while (stalling.fault() != null) {
+        Threads.sleep(Duration.ofMillis(5));
+      }
+    } finally {
+      thread.interrupt();
     }
   }
 }

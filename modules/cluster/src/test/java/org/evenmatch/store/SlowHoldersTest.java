@@ -3,6 +3,9 @@ package org.evenmatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.store.StoreFixture.bytes;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,6 +18,8 @@ import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Calls to a hung node never end, so whatever waits for one fails by the time-out. */
@@ -99,6 +104,28 @@ class SlowHoldersTest {
           new RollCaller(nodes, rpc, inspector, Duration.ZERO).ask(all);
       assertThat(IntStream.range(9, 16)).allMatch(number -> answers.get("n" + number).join());
       assertThat(answers.get("n8")).isNotDone();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aReadThatHangsOnTheOwnDiskGoesOnAtAnotherHolder() throws IOException, InterruptedException {
+    try (StoreFixture fixture = new StoreFixture(root, 3, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      Path copy = fixture.path("n0", file);
+      Files.delete(copy);
+      // A pipe does not open until it has a writer.
+      assertThat(new ProcessBuilder("mkfifo", copy.toString()).start().waitFor()).isZero();
+      var read =
+          CompletableFuture.supplyAsync(
+              () -> fixture.store("n0").read(file), Thread.ofPlatform().daemon()::start);
+      try {
+        assertThat(read).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(bytes(9));
+      } finally {
+        try (var _ = new RandomAccessFile(copy.toFile(), "rw")) {
+          Files.delete(copy);
+        }
+      }
     }
   }
 }
