@@ -43,9 +43,9 @@ public final class AdminService {
   public static final Operation<Nothing, NodeStatus> STATUS =
       new Operation<>("admin.status", Nothing.class, NodeStatus.class).underAnyAddress();
   public static final Operation<Create, Nothing> CREATE =
-      new Operation<>("admin.create", Create.class, Nothing.class).underAnyAddress();
+      new Operation<>("admin.create", Create.class, Nothing.class).underAnyAddress().once();
   public static final Operation<Recover, Recovery> RECOVER =
-      new Operation<>("admin.recover", Recover.class, Recovery.class);
+      new Operation<>("admin.recover", Recover.class, Recovery.class).once();
 
   /** Has a node without a leader pass to the recovered cluster of this id. */
   public static final Operation<String, Nothing> ENTER =

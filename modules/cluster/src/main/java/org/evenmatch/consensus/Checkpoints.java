@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.io.CorruptedFileException;
@@ -25,6 +26,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
@@ -35,6 +37,7 @@ import org.evenmatch.metadata.file.FreeDroppedFiles;
 import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TransferTurn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -93,12 +96,19 @@ final class Checkpoints {
   private static final String CALLER = "the calling node";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** So many looks take a minute, which is also what a copy of a file gets. */
+  private static final int LASTING = 7;
+
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
   private final ReservedFile room;
+  private final TransferTurn turn = new TransferTurn();
   private final LongSupplier clock;
   private final CheckpointSchedule schedule = new CheckpointSchedule();
+
+  /** The first failed read since the last good one, and each {@link #lookAgain} after it. */
+  private final AtomicInteger failedLooks = new AtomicInteger();
 
   Checkpoints(Rpc rpc, DataFolder folder) {
     this(rpc, folder, System::nanoTime);
@@ -110,14 +120,30 @@ final class Checkpoints {
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
     room = new ReservedFile(file);
-    rpc.serveUpload(SAVE, this::keep);
+    rpc.serveUpload(SAVE, this::keepInTurn);
     rpc.serve(READ, this::read);
   }
 
-  /** Sets room aside for the next checkpoint, without which full disks could free no files. */
+  /**
+   * Sets room aside for the next checkpoint, without which full disks could free no files. It also
+   * tries again to read one that has failed.
+   */
   void reserveRoom() {
     if (folder.stores() && folder.disk().fault() == null) {
       room.reserve();
+      if (failedLooks.get() > 0) {
+        lookAgain();
+      }
+    }
+  }
+
+  private void lookAgain() {
+    try {
+      var _ = stored(WithoutState.class);
+    } catch (Failure e) {
+      if (!DiskMonitor.lacksDescriptors(e.getMessage())) {
+        failedLooks.updateAndGet(looks -> looks > 0 ? looks + 1 : 0);
+      }
     }
   }
 
@@ -248,8 +274,14 @@ final class Checkpoints {
     }
   }
 
+  boolean keepInTurn(Save save, InputStream body) throws IOException {
+    try (var held = turn.take(TIMEOUT, "the node is taking another checkpoint")) {
+      return keep(save, held.from(body));
+    }
+  }
+
   /** A deposed leader's late copy must not replace a newer one. */
-  private synchronized boolean keep(Save save, InputStream body) throws IOException {
+  private boolean keep(Save save, InputStream body) throws IOException {
     folder.check(save.hello(), CALLER);
     Checkpoint known = position();
     if (!save.node().equals(folder.nodeId())) {
@@ -258,6 +290,7 @@ final class Checkpoints {
     if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
       try {
         room.replace(body);
+        failedLooks.set(0);
       } catch (IOException e) {
         if (DiskSpace.ranOut(e)) {
           throw new Failure(Failure.Kind.DISK_FULL, "no room for a checkpoint", e);
@@ -273,25 +306,35 @@ final class Checkpoints {
     return stored(Checkpoint.class).orElse(Checkpoint.NONE);
   }
 
-  /** The file's place in history, without its state. */
+  /** The file's place in history, without its state. One that can never be read has none. */
   private Checkpoint position() {
-    return stored(WithoutState.class)
-        .map(it -> new Checkpoint(it.generation(), it.compactions(), new byte[0]))
-        .orElse(Checkpoint.NONE);
+    try {
+      return stored(WithoutState.class)
+          .map(it -> new Checkpoint(it.generation(), it.compactions(), new byte[0]))
+          .orElse(Checkpoint.NONE);
+    } catch (Failure unread) {
+      if (failedLooks.get() < LASTING) {
+        throw unread;
+      }
+      return Checkpoint.NONE;
+    }
   }
 
   /** A missing or damaged file counts as none, since other nodes have the same. */
   private <T> Optional<T> stored(Class<T> type) {
+    Optional<T> found = Optional.empty();
     try {
       try {
-        return Optional.of(RaftSnapshot.read(file).state().decode(type));
+        found = Optional.of(RaftSnapshot.read(file).state().decode(type));
       } catch (NoSuchFileException _) {
         folder.requirePresent();
       } catch (CorruptedFileException e) {
         LOG.warn("this node's checkpoint is damaged: {}", e.getMessage());
       }
-      return Optional.empty();
+      failedLooks.set(0);
+      return found;
     } catch (IOException e) {
+      failedLooks.compareAndSet(0, 1);
       String message = "%s cannot be read just now: %s".formatted(file, e);
       LOG.warn("{}", message);
       throw new Failure(Failure.Kind.NOT_NOW, message, e);

@@ -24,6 +24,11 @@ abstract class AbstractRpc implements Rpc {
   /** The way to a node without any relay. */
   abstract Calls direct(String address);
 
+  /** The same, on which no call is sent twice. */
+  Calls directOnce(String address) {
+    return direct(address);
+  }
+
   @Override
   public <Q, A> A upload(
       String address, Operation<Q, A> operation, Q request, ByteBuffer body, Duration idle) {
@@ -92,6 +97,9 @@ abstract class AbstractRpc implements Rpc {
   }
 
   private Calls calls(String address, Operation<?, ?> operation) {
+    if (operation.route() == Operation.Route.ONCE) {
+      return directOnce(address);
+    }
     if (operation.route() == Operation.Route.DIRECT || relaysTo(address).isEmpty()) {
       return direct(address);
     }

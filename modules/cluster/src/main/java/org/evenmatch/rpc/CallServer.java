@@ -24,6 +24,7 @@ final class CallServer {
   private final DataOutputStream out;
   private final Handlers handlers;
   private final TrafficStats usage;
+  private final Duration stall;
   private final long openedAt = System.nanoTime();
   private String caller = "";
 
@@ -44,7 +45,9 @@ final class CallServer {
       PeerCheck peer,
       Supplier<Gate> gate,
       Handlers handlers,
-      TrafficStats usage) {
+      TrafficStats usage,
+      Duration stall) {
+    this.stall = stall;
     this.connection = connection;
     this.peer = peer;
     this.gate = gate;
@@ -57,7 +60,9 @@ final class CallServer {
   /** Returns, or throws, when the connection is of no more use. */
   void run() throws IOException {
     while (!broken && !last) {
+      connection.socket().setTimeout(Protocol.SERVER_IDLE);
       String operation = in.readUTF();
+      connection.socket().setTimeout(stall);
       if (!peer.passes()) {
         return;
       }
@@ -80,6 +85,7 @@ final class CallServer {
     OutputStream answer = new BufferedOutputStream(new Frames());
     Failure failure = null;
     handling = true;
+    noteArrival();
     try {
       if (operation.equals(Protocol.GREET)) {
         String[] lines = new String(request, StandardCharsets.UTF_8).split("\n", -1);
@@ -115,6 +121,13 @@ final class CallServer {
     out.flush();
   }
 
+  /** A caller may take its time over an answer. */
+  private void noteArrival() {
+    if (uploadLeft == 0) {
+      connection.socket().setTimeout(Protocol.SERVER_IDLE);
+    }
+  }
+
   /** A node may have the IP address that another had a moment ago, while names are still stale. */
   private void admit(String identity, String operation) {
     Gate current = gate.get();
@@ -137,6 +150,7 @@ final class CallServer {
       try {
         int count = in.read(bytes, offset, Math.min(length, uploadLeft));
         uploadLeft -= count;
+        noteArrival();
         return count;
       } catch (IOException e) {
         broken = true;

@@ -16,6 +16,9 @@ public record Operation<Q, A>(
     boolean aliased) {
   public enum Route {
     DIRECT,
+
+    /** Directly, on a new connection, and so without a second try after a kept one has broken. */
+    ONCE,
     RELAY,
     /** Through a relay, unless the node {@linkplain Rpc#takeShortcutsWhile takes shortcuts}. */
     SHORTCUT
@@ -23,6 +26,11 @@ public record Operation<Q, A>(
 
   public Operation(String name, Class<Q> request, Class<A> answer) {
     this(name, request, answer, Route.DIRECT, false, false);
+  }
+
+  /** The same call, if it is not safe to repeat. Any other may reach its handler twice. */
+  public Operation<Q, A> once() {
+    return new Operation<>(name, request, answer, Route.ONCE, cacheable, aliased);
   }
 
   /** The same call, for traffic between any two nodes. */

@@ -46,6 +46,12 @@ final class Protocol {
 
   static final Duration SERVER_IDLE = Duration.ofMinutes(10);
 
+  /**
+   * The limit on a caller's silence before its call has arrived whole. It has all those bytes at
+   * hand, and the handler may hold what others wait for.
+   */
+  static final Duration STALL = Duration.ofSeconds(30);
+
   /** Firewalls forget a connection that is quiet for some minutes. */
   static final Duration KEEP_ALIVE = Duration.ofMinutes(2);
 

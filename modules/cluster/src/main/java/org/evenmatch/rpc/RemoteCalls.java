@@ -55,13 +55,30 @@ final class RemoteCalls implements Calls {
   @Override
   public byte[] call(
       String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
-    return new Call(address, operation, idle).send(request, body).readWhole();
+    return new Call(address, operation, idle).send(request, body, true).readWhole();
   }
 
   @Override
   public InputStream open(
       String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
-    return new Call(address, operation, idle).send(request, body);
+    return new Call(address, operation, idle).send(request, body, true);
+  }
+
+  /** The same calls, each on a new connection. */
+  Calls once() {
+    return new Calls() {
+      @Override
+      public byte[] call(
+          String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
+        return open(address, operation, request, body, idle).readWhole();
+      }
+
+      @Override
+      public Call open(
+          String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
+        return new Call(address, operation, idle).send(request, body, false);
+      }
+    };
   }
 
   /** See {@link Rpc#keepOpen}. */
@@ -181,13 +198,13 @@ final class RemoteCalls implements Calls {
     }
 
     /** Returns once the answer has begun. */
-    Call send(byte[] request, ByteBuffer body) {
+    Call send(byte[] request, ByteBuffer body, boolean repeatable) {
       Protocol.checkSizes(request.length, body.remaining());
       if (Thread.currentThread().isInterrupted()) {
         throw Failure.interrupted(new InterruptedException());
       }
       try {
-        TlsConnection kept = pool.take();
+        TlsConnection kept = repeatable ? pool.take() : null;
         if (kept == null || !sendOnKept(kept, request, body)) {
           sendOn(connect(address, idle), request, body);
         }

@@ -14,9 +14,9 @@ import java.util.function.Function;
 /**
  * Makes and serves blocking calls. An address is {@code host:port}. A handler's {@code Failure}
  * reaches the caller with its kind; a network fault or time-out is NOT_NOW, and the call may have
- * taken effect; so may a call take effect twice. Interrupting the caller ends the call. A stream
- * that breaks off never reads as ended: its reads throw a {@code Failure}. A refused connection has
- * a {@code ConnectException} as its cause.
+ * taken effect; so may a call take effect twice, unless it is sent {@linkplain Operation#once
+ * once}. Interrupting the caller ends the call. A stream that breaks off never reads as ended: its
+ * reads throw a {@code Failure}. A refused connection has a {@code ConnectException} as its cause.
  */
 public interface Rpc {
   /** The request or answer of a call that needs none. */

@@ -19,6 +19,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Supervisor;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private final Thread acceptor;
   private volatile @Nullable WebServer web;
   private volatile Gate gate = Gate.OPEN;
+  private volatile Duration stall = Protocol.STALL;
 
   /**
    * Starts to serve. Operations that are not registered yet answer NOT_NOW.
@@ -82,7 +84,11 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     BundleServer bundles = new BundleServer(handlers, threads);
     serve(Bundle.DELIVER, bundles::deliver);
     serveAsync(Bundle.WATCH, bundles::watch);
-    acceptor = Thread.ofPlatform().daemon().name("rpc-acceptor").start(this::acceptAll);
+    acceptor =
+        Thread.ofPlatform()
+            .daemon()
+            .name("rpc-acceptor")
+            .start(Supervisor.lasting("the acceptor of connections", this::acceptAll));
   }
 
   /** The role of whoever sent a request. The handshake has checked every role but a source's. */
@@ -120,6 +126,11 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   /** Puts a gate before all later calls, also on connections that are open. */
   public void guard(Gate next) {
     gate = next;
+  }
+
+  /** Replaces {@link Protocol#STALL} for later connections. */
+  void limitStalls(Duration limit) {
+    stall = limit;
   }
 
   /** Starts to serve HTTPS, in place of any earlier handler. The handler may block. */
@@ -169,6 +180,11 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     return target.equals(address) && gate.isAt(target) ? local : remote;
   }
 
+  @Override
+  Calls directOnce(String target) {
+    return direct(target).equals(local) ? local : remote.once();
+  }
+
   private void acceptAll() {
     while (listener.isOpen()) {
       try {
@@ -202,13 +218,13 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
         TlsConnection connection = new TlsConnection(socket, engine);
         connection.accept();
         handshake.complete(true);
-        socket.setTimeout(Protocol.SERVER_IDLE);
         new CallServer(
                 connection,
                 credentials.checkOfNode(engine.getSession()),
                 () -> gate,
                 handlers,
-                usage)
+                usage,
+                stall)
             .run();
       } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
         https.adopt(socket.detach(), handshake);

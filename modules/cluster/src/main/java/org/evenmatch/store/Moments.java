@@ -7,8 +7,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -28,6 +26,7 @@ import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TransferTurn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +81,7 @@ public final class Moments {
   private final ReplicaDisk disk;
   private final Supplier<@Nullable Leadership> leadership;
   private final String epoch = Ids.next();
-  private final Semaphore turn = new Semaphore(1, true);
+  private final TransferTurn turn = new TransferTurn();
 
   Moments(Cluster cluster, Rpc rpc, ReplicaDisk disk, Supplier<@Nullable Leadership> leadership) {
     this.disk = disk;
@@ -109,17 +108,9 @@ public final class Moments {
 
   /** Taking turns also gives the later of two moments the higher number. */
   private void sendInTurn(String id, OutputStream out) throws IOException {
-    try {
-      if (!turn.tryAcquire(WAIT_FOR_TURN.toSeconds(), TimeUnit.SECONDS)) {
-        throw Failure.notNow("the leader is sending its metadata to another backup");
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
-    try {
-      send(id, new DataOutputStream(out));
-    } finally {
-      turn.release();
+    try (var held =
+        turn.take(WAIT_FOR_TURN, "the leader is sending its metadata to another backup")) {
+      send(id, new DataOutputStream(held.to(out)));
     }
   }
 

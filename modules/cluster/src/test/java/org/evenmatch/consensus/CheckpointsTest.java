@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -21,6 +23,7 @@ import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.NodeGate;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.batch.ReleaseBatches;
@@ -305,5 +308,51 @@ final class CheckpointsTest {
     save(1);
 
     assertThat(List.of(file(0), file(1))).anyMatch(Files::exists);
+  }
+
+  @Test
+  void oneThatCanNeverBeReadIsReplaced() throws IOException {
+    Files.createSymbolicLink(file(3), folders.get(3).path());
+    List.of("n4:1", "n5:1").forEach(network::cutOff);
+    for (int look = 0; look < 6; look++) {
+      compact();
+      save(1);
+      assertThat(file(3)).isSymbolicLink();
+      nodes.get(3).reserveRoom();
+    }
+
+    compact();
+    save(1);
+
+    assertThat(Files.isSymbolicLink(file(3))).isFalse();
+  }
+
+  @Test
+  void aSenderThatFallsSilentHoldsUpNoOther() {
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    InputStream silent =
+        new InputStream() {
+          @Override
+          public int read() {
+            return read(new byte[1], 0, 1);
+          }
+
+          @Override
+          public int read(byte[] bytes, int offset, int length) {
+            begun.complete(true);
+            return Threads.get(new CompletableFuture<Integer>());
+          }
+        };
+    var position = new Checkpoints.Checkpoint(1, 0, new byte[0]);
+    var save = new Checkpoints.Save(Hello.of("c"), folders.get(3).nodeId(), position);
+    FutureTask<Boolean> first = new FutureTask<>(() -> nodes.get(3).keepInTurn(save, silent));
+    Thread.startVirtualThread(first);
+    begun.join();
+
+    compact();
+    save(1);
+
+    assertThat(file(3)).exists();
+    assertThatThrownBy(() -> Threads.get(first)).isInstanceOf(Failure.class);
   }
 }

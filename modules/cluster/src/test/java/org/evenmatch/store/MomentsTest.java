@@ -23,6 +23,8 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.metadata.run.StartCompaction;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -121,6 +123,10 @@ final class MomentsTest {
       one.submit(new StartCompaction(1, "d", moreThanSocketsHold, 0));
 
       try (var _ = Retry.call(Duration.ofSeconds(10), () -> store.moments().take("slow"))) {
+        assertArrives(store.moments(), 0);
+      }
+      var take = new Operation<>("store.moment", String.class, Rpc.Nothing.class);
+      try (var _ = rpc.download(rpc.alias(1), take, "paused", Duration.ofMinutes(1))) {
         assertArrives(store.moments(), 0);
       }
     }
