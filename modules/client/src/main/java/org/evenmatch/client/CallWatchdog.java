@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class CallWatchdog implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
+  /** The node may be ready while the call's own connection is lost. That is checked this often. */
+  private static final int QUIET_PERIODS = 5;
+
   /** A call that has moved bytes for less than this loses little by starting again. */
   private static final Duration YOUNG = PERIOD.multipliedBy(2);
 
@@ -28,7 +31,7 @@ final class CallWatchdog implements AutoCloseable {
   private final Duration grace;
   private long deadline;
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::watch);
-  private final long start = System.nanoTime();
+  private final long start = AwakeClock.nanoTime();
   private volatile long lastGood = start;
   private @Nullable NodeConnection probe;
 
@@ -46,21 +49,26 @@ final class CallWatchdog implements AutoCloseable {
     return Duration.ofNanos(lastGood - start);
   }
 
-  /** The {@link System#nanoTime} at which it last was. */
+  /** The {@link AwakeClock#nanoTime} at which it last was. */
   long lastGood() {
     return lastGood;
   }
 
   private void watch() {
     try {
-      while (true) {
+      for (int quiet = 0; ; ) {
         long transfers = watched.transfers();
         Thread.sleep(PERIOD);
+        quiet = watched.transfers() == transfers ? quiet + 1 : 0;
+        if (quiet % QUIET_PERIODS == QUIET_PERIODS - 1 && watched.isUnanswered()) {
+          watched.abandon("the connection was lost");
+          return;
+        }
         String trouble = watched.transfers() == transfers ? ask() : null;
         if (trouble == null || watched.transfers() != transfers) {
-          lastGood = System.nanoTime();
+          lastGood = AwakeClock.nanoTime();
           deadline = lastGood + grace.toNanos();
-        } else if (System.nanoTime() - deadline >= 0 && !Thread.interrupted()) {
+        } else if (AwakeClock.nanoTime() - deadline >= 0 && !Thread.interrupted()) {
           watched.abandon(trouble);
           return;
         }
@@ -74,7 +82,7 @@ final class CallWatchdog implements AutoCloseable {
 
   /** Returns what is wrong with the node, if anything. */
   private @Nullable String ask() {
-    Duration limit = Duration.ofNanos(Math.max(deadline - System.nanoTime(), PERIOD.toNanos()));
+    Duration limit = Duration.ofNanos(Math.max(deadline - AwakeClock.nanoTime(), PERIOD.toNanos()));
     String silence = "the node stopped answering";
     try {
       if (probe == null) {
@@ -99,7 +107,7 @@ final class CallWatchdog implements AutoCloseable {
     boolean finishing = connection.isStopping() && grace.compareTo(NOTICE) >= 0;
     if (response.status() != 200 && !finishing) {
       if (healthyFor().compareTo(YOUNG) < 0 && dialer.hasBetter()) {
-        deadline = System.nanoTime();
+        deadline = AwakeClock.nanoTime();
       }
       return response.failure().getMessage();
     }

@@ -194,13 +194,13 @@ final class Dialer implements AutoCloseable {
 
   private NodeConnection race(List<String> order, Duration limit)
       throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + limit.toNanos();
+    long deadline = AwakeClock.nanoTime() + limit.toNanos();
     BlockingQueue<Dialed> results = new LinkedBlockingQueue<>();
     List<NodeConnection> started = new ArrayList<>();
     List<Dialed> failed = new ArrayList<>();
     try {
       while (failed.size() < order.size()) {
-        long left = deadline - System.nanoTime();
+        long left = deadline - AwakeClock.nanoTime();
         if (left <= 0) {
           throw new IOException("no node answers (none was reached in time)");
         }

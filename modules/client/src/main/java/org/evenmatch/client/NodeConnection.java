@@ -6,15 +6,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketOption;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import jdk.net.ExtendedSocketOptions;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
@@ -30,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final String CLUSTER = "Evenmatch-Cluster";
+  private static final Map<SocketOption<Integer>, Integer> KEEP_ALIVE =
+      Map.of(
+          ExtendedSocketOptions.TCP_KEEPIDLE, 5,
+          ExtendedSocketOptions.TCP_KEEPINTERVAL, 2,
+          ExtendedSocketOptions.TCP_KEEPCOUNT, 8);
 
   private final String address;
   private final GatheringSocket socket = new GatheringSocket();
@@ -57,11 +66,28 @@ final class NodeConnection implements AutoCloseable {
         new InetSocketAddress(node.getHostString(), node.getPort()), (int) limit.toMillis());
     socket.setSoTimeout((int) limit.toMillis());
     socket.setTcpNoDelay(true);
-    socket.setKeepAlive(true);
+    keepAlive(socket);
     SSLSocket secure =
         (SSLSocket) tls.createSocket(socket, node.getHostString(), node.getPort(), true);
     secure.startHandshake();
     http.bind(secure, socket);
+  }
+
+  /**
+   * Keeps a firewall from forgetting a quiet connection, and ends one that it has in about 20 s.
+   */
+  static void keepAlive(Socket socket) throws IOException {
+    socket.setKeepAlive(true);
+    for (var option : KEEP_ALIVE.entrySet()) {
+      if (socket.supportedOptions().contains(option.getKey())) {
+        socket.setOption(option.getKey(), option.getValue());
+      }
+    }
+  }
+
+  /** Whether the node has long acknowledged nothing of what was sent. */
+  boolean isUnanswered() {
+    return Retransmissions.areHopeless(socket.getLocalPort(), socket.getPort());
   }
 
   /** Zero is no limit. */
