@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.ClusterState;
@@ -12,6 +13,7 @@ import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.file.FindKeepers;
 
 /**
  * Works out what the cluster survives. The cost follows the number of distinct sets of holders, not
@@ -22,6 +24,8 @@ import org.evenmatch.metadata.Query;
  */
 public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
     implements Query<Survival> {
+  private static final int TRACED_FILES = 100;
+
   @Override
   public Survival read(ClusterState state) {
     MemberTable members = state.members();
@@ -59,7 +63,10 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
                 && members.expired().isEmpty()
             ? " on no node, although none is down; look for a disk that is not mounted, or a data folder that was replaced"
             : " on no live node; start the nodes that are down";
-    String unhealed = unreadable > 0 ? filesAre(unreadable) + advice : policy.votesLack(voting);
+    String unhealed =
+        unreadable > 0
+            ? filesAre(unreadable) + advice + keepersOfUnheld(state)
+            : policy.votesLack(voting);
     if (unhealed.isEmpty() && votes.seats() > policy.voters()) {
       unhealed = "a vote is moving to another node";
     }
@@ -78,6 +85,18 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
         shortFiles,
         unhealed,
         expired);
+  }
+
+  private static String keepersOfUnheld(ClusterState state) {
+    List<String> some =
+        state
+            .files()
+            .locations()
+            .placedOn(List.of())
+            .limit(TRACED_FILES)
+            .map(FileRef::name)
+            .toList();
+    return some.isEmpty() ? "" : new FindKeepers(some).read(state);
   }
 
   private static String filesAre(long count) {

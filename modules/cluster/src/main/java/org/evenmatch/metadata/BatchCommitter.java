@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Ends an upload by adding its batches to the {@link DatasetTable}, with their files and receipts.
  */
 public final class BatchCommitter {
+  private static final int GIVES_UP_UNDO_SINCE = 8;
+
   private final ClusterState state;
   private final DatasetTable table;
 
@@ -128,6 +130,14 @@ public final class BatchCommitter {
     if (batch.source() != null
         && table.batches(upload.dataset()).all().getLast().replacedAt() == table.sequence()) {
       table.progress().settle(upload.dataset(), batch.source());
+    }
+    // An undo that lacks a file would fail every backup. An expired node may still have the file.
+    if (batch.source() != null
+        && state.requests().entryFormat() >= GIVES_UP_UNDO_SINCE
+        && state.members().expired().isEmpty()) {
+      table
+          .batches(upload.dataset())
+          .giveUpUndo(batch.source(), name -> state.files().holders(name).isEmpty());
     }
     BatchKeys.save(state, upload, batch.source(), receipt);
     return receipt;

@@ -349,6 +349,15 @@ public final class BatchList {
     replace(entries.stream().map(change).flatMap(List::stream).toList());
   }
 
+  /** Makes a source's latest dump final, if its undo would bring back one of these files. */
+  void giveUpUndo(String source, Predicate<String> lost) {
+    if (keptForUndo(source).stream().flatMap(Entry::fileNames).anyMatch(lost)) {
+      int place = index().current(source).getLast();
+      Entry last = entries.get(place);
+      entries.set(place, last.with(last.upload(), last.batch(), last.added(), NEVER, false));
+    }
+  }
+
   /** The entry that an undo would take back. Throws BAD_INPUT if there is none. */
   Entry toUndo(String source) {
     Entry latest = latestOf(source);
@@ -360,7 +369,9 @@ public final class BatchList {
           latest.undoable() == null
               ? "the latest batch of %s replaced its records before release 0.4.0, which did not keep them"
                   .formatted(source)
-              : "the latest batch of %s is already taken back".formatted(source));
+              : "the latest batch of %s is already taken back%s"
+                  .formatted(
+                      source, latest.batch().replaces() ? ", or what it replaced was lost" : ""));
     }
     return latest;
   }

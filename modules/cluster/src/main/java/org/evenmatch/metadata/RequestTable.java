@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.Frozen;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.index.StrongHash;
@@ -174,6 +175,8 @@ public final class RequestTable {
   /** Not stored, as each entry sets it. */
   private boolean notesOwners = true;
 
+  private int entryFormat = FormatVersion.NEWEST;
+
   @JsonProperty private final TreeMap<String, History> kinds = new TreeMap<>();
 
   public <T> @Nullable T answer(RequestKind<T> kind, String request) {
@@ -208,6 +211,11 @@ public final class RequestTable {
   /** Takes the format of the entry that is being applied. Before 7, no answer had an owner. */
   public void stamp(int format) {
     notesOwners = format >= 7;
+    entryFormat = format;
+  }
+
+  int entryFormat() {
+    return entryFormat;
   }
 
   private static <T> Stored stored(

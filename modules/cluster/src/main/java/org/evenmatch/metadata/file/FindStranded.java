@@ -33,9 +33,13 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
         files.locations().heldBy(holder).stream()
             .filter(name -> files.holders(name).stream().noneMatch(live::contains))
             .collect(Collectors.toSet());
-    if (stranded.isEmpty()) {
-      return new Answer(List.of(), List.of(), List.of());
-    }
+    return stranded.isEmpty()
+        ? new Answer(List.of(), List.of(), List.of())
+        : keepers(state, stranded);
+  }
+
+  static Answer keepers(ClusterState state, Set<String> stranded) {
+    FileTable files = state.files();
     DatasetTable table = state.datasets();
     List<String> datasets =
         table.names().stream()

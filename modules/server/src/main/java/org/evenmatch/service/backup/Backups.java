@@ -13,12 +13,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FormatVersion;
+import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.metadata.file.FindKeepers;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.store.FileStore;
 import org.evenmatch.store.Moments;
@@ -106,7 +108,19 @@ public final class Backups {
     for (int at = 0; at < file.size(); at += READ_BYTES) {
       int length = Math.min(READ_BYTES, file.size() - at);
       Threads.sleep(pace.delay(length, System.nanoTime()));
-      out.write(store.read(file, at, length));
+      out.write(read(file, at, length));
+    }
+  }
+
+  private byte[] read(FileRef file, int at, int length) {
+    try {
+      return store.read(file, at, length);
+    } catch (DamagedFile lost) {
+      if (FormatVersion.current() < FindKeepers.SINCE) {
+        throw lost;
+      }
+      String keepers = cluster.metadata().query(new FindKeepers(List.of(file.name())));
+      throw new DamagedFile(file.name(), lost.getMessage() + keepers);
     }
   }
 
