@@ -1,6 +1,7 @@
 """Sends requests to a cluster, and repeats them on other nodes until one answers."""
 
 import os
+import socket
 import ssl
 import time
 import uuid
@@ -21,6 +22,9 @@ _LEAST_TRIES = 5
 _GRACE_SECONDS = 6
 # A node can only cut a table that fails part-way. Resumed here, it sends none, and so can say why.
 _PAST_THE_END = f"{10**17}-0"
+# These keep a firewall from forgetting a quiet connection, and end one that it has in about 20 s.
+# TCP_KEEPALIVE is the name of TCP_KEEPIDLE on macOS.
+_KEEP_ALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 8}
 
 
 class EvenmatchError(Exception):
@@ -48,6 +52,25 @@ class Form(bytes):
         return form
 
 
+def _http_client(tls: ssl.SSLContext, timeout: float, headers: Mapping[str, str]) -> httpx.Client:
+    options = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+        (socket.IPPROTO_TCP, getattr(socket, name), value)
+        for name, value in _KEEP_ALIVE.items()
+        if hasattr(socket, name)
+    ]
+    return httpx.Client(
+        transport=httpx.HTTPTransport(
+            verify=tls,
+            trust_env=False,
+            limits=httpx.Limits(max_connections=None),
+            socket_options=options,
+        ),
+        trust_env=False,
+        timeout=httpx.Timeout(timeout, connect=5),
+        headers=headers,
+    )
+
+
 class Connection:
     """The nodes and the credential of a connection file."""
 
@@ -63,14 +86,8 @@ class Connection:
         self._addresses: list[str] = settings["addresses"]
         self._turn = 0
         self._patience = patience
-        self._connect = partial(
-            httpx.Client,
-            verify=tls,
-            trust_env=False,
-            limits=httpx.Limits(max_connections=None),
-            timeout=httpx.Timeout(timeout, connect=5),
-            headers={"Evenmatch-Cluster": settings["cluster"]} if settings.get("cluster") else {},
-        )
+        headers = {"Evenmatch-Cluster": settings["cluster"]} if settings.get("cluster") else {}
+        self._connect = partial(_http_client, tls, timeout, headers)
         self._http, self._process = self._connect(), os.getpid()
 
     def close(self) -> None:
