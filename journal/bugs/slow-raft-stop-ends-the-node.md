@@ -10,6 +10,6 @@
 
 **Test.** `StoppingTest`, which hung, and `SlowReplayTest.aSlowStopHoldsUpTheVoteButNotTheProcess`, whose JVM halted.
 
-**Cost.** If a server hangs for a reason not yet known, its node has no vote until it is restarted.
+**Later.** A stop that fails is tried again by itself. One that has not succeeded after five minutes on a working disk [ends the node](../supervising-a-node.md), with a dump of its threads (`SlowReplayTest.aStopIsWatchedUntilItHasSucceeded`).
 
 A handler that waits for a write of the closed log was suspected too, but that wait has a time-out.

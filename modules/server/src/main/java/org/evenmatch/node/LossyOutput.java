@@ -17,6 +17,9 @@ final class LossyOutput extends OutputStream {
   /** What the heap needs for a write beside its bytes. */
   private static final int OVERHEAD = 32;
 
+  /** The most that one wait counts for, as a long collection pauses the writer too. */
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final OutputStream out;
   private final long capacity;
   private final Queue<byte[]> queue = new ArrayDeque<>();
@@ -51,12 +54,12 @@ final class LossyOutput extends OutputStream {
   /** Waits for what was written so far, unless the last such wait was in vain. */
   synchronized void drain(Duration limit) {
     long wanted = accepted;
-    long deadline = System.nanoTime() + limit.toNanos();
     try {
-      while (passed < wanted && !behind) {
-        long left = deadline - System.nanoTime();
-        behind = left <= 0;
-        TimeUnit.NANOSECONDS.timedWait(this, left);
+      for (long left = limit.toNanos(); passed < wanted && !behind; ) {
+        long start = System.nanoTime();
+        TimeUnit.NANOSECONDS.timedWait(this, LOOK_NANOS);
+        left -= Math.min(System.nanoTime() - start, LOOK_NANOS);
+        behind = left <= 0 && passed < wanted;
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * as some libraries write there without Logback.
  */
 final class NodeLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
-  private static final Duration DRAIN = Duration.ofSeconds(1);
+  private static final Duration DRAIN = Duration.ofSeconds(2);
   private static final LossyOutput OUT =
       new LossyOutput(new FileOutputStream(FileDescriptor.err), 1 << 20);
 
