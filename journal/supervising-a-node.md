@@ -29,6 +29,6 @@ For that rule the disk's probe runs on a platform thread. On a virtual one, carr
 
 **On real nodes.** For 330 s, one of six nodes was paused, one had a stalled disk, and the heartbeats of a third hung in a system call. Only the third ended, and its dump showed that call.
 
-**The silent node.** STARVED
+**The silent node.** It did not show again. Twice, 56 nodes of 384m were started at once on four cores. All were up after 325 s and 119 s, and still minutes later, and none ended itself. A job of 20,000 records had not ended after 200 s in the first run, and took 242 s in the second. The cause stays unknown.
 
 **Not covered.** A deadlock inside Ratis's log lock looks like a hanging sync: the node counts as down, but does not end. An appender to a file in the operator's own Logback configuration can still block.

@@ -10,4 +10,4 @@
 
 **Test.** `SlowHoldersTest.aReadThatHangsOnTheOwnDiskGoesOnAtAnotherHolder` and `DiskMonitorTest`.
 
-**Cost.** Each local read changes threads twice. HOP No cheaper way was found, as no interrupt ends a read that hangs in the kernel. One read that never returns keeps its node down until a restart.
+**Cost.** Each local read changes threads twice. For 4 KiB from the page cache, that took about 70 µs more on idle cores (8 before), and 12 µs more on one core. No cheaper way was found, as no interrupt ends a read that hangs in the kernel. One read that never returns keeps its node down until a restart.
