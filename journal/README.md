@@ -55,6 +55,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [entities-with-few-requests](entities-with-few-requests.md) | One question a star, rounds sized by what remains, and the last links solved at the homes | |
 | [jobs-keep-their-matches](jobs-keep-their-matches.md) | A job stores its matches apart, so entities need not decode every pair | |
 | [splitting-entities-by-rules](splitting-entities-by-rules.md) | Joining best first, and leaving out joins that break a rule | |
+| [owners-on-small-nodes](owners-on-small-nodes.md) | Crowded owners are dealt their components by size, and the records of conflicts spill | |
 | [marc-preset](marc-preset.md) | How the MARC preset's rules and weights were chosen | Some rules and its figures, by [marc-false-merges](marc-false-merges.md) |
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
 | [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
@@ -198,6 +199,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [no-machine-holds-a-round-up](no-machine-holds-a-round-up.md) | Light stages stay with the leader, and late tasks and look-ups are repeated elsewhere | |
 | [commits-that-wait-for-little](commits-that-wait-for-little.md) | Roll calls count node by node, and late saves, confirmations and healing are hedged | |
 | [silent-compute-nodes](silent-compute-nodes.md) | A silent compute node's partitions are made again at once | |
+| [where-a-failed-task-goes](where-a-failed-task-goes.md) | A failed task goes to a node that could do it, and to a spared one last | |
 
 ## The network
 
@@ -215,6 +217,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [crowds-at-the-voters](crowds-at-the-voters.md) | Waiting nodes leave the voters alone | |
 | [dead-links](dead-links.md) | A node that cannot reach some of the others is left out | In part: [failure-detector](failure-detector.md) decides when a link counts |
 | [failure-detector](failure-detector.md) | One state machine judges members, and overload does not mislead it | In part, by [slow-machines](slow-machines.md) and [silent-compute-nodes](silent-compute-nodes.md) |
+| [supervising-a-node](supervising-a-node.md) | A node whose lasting work ends or stands still dumps its threads and exits | |
 | [half-cut-leaders](half-cut-leaders.md) | A leader with poor links gives way | |
 | [slow-machines](slow-machines.md) | Slow machines are judged against their peers, and small transfers are hedged | |
 
@@ -284,6 +287,8 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | --- | --- | --- |
 | [simulation](simulation.md) | A simulation of the real state machine, scheduler and healing plan | |
 | [fault-harness](fault-harness.md) | Checking the promises from outside, and what that found | In part: [patching-ratis](patching-ratis.md) replaces its guard around Ratis |
+| [pushing-the-day](pushing-the-day.md) | Rounds, small loads and look-ups far past the day's load, on one machine | |
+| [at-the-manuals-limits](at-the-manuals-limits.md) | The limits of the manual from below and above, and the largest tables of ids | |
 | [the-record-of-0.8](the-record-of-0.8.md) | What the manual promises, how the harness checks each promise, and its runs on this release | |
 | [outside-the-harness](outside-the-harness.md) | Scripts that checked what the harness leaves out | In part: [patching-ratis](patching-ratis.md) closes the gaps that it found in Ratis |
 | [promises-against-a-model](promises-against-a-model.md) | Later jobs, publications, overrides and backups under faults, against a model written from the manual | |

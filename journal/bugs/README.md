@@ -66,7 +66,10 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | --- | --- |
 | Bound every structure in bytes. The code that allocates states the size, and the request fails, not the node. | `MemoryBudget`, `OversizeAccount` |
 | Every voter holds the whole state, so check its size before a command is logged. | `StateLimit` |
-| Hold nothing for a silent caller while another waits for it. | `RunningRequest`, `RequestBody` |
+| One node's size is not every node's. Work that does not fit moves, and a reader bounds what it decodes. | `RetryPlacement`, `HeapTooSmall`, `PageDecoder` |
+| Lasting work is watched, and a process's own pause is no time-out. | `Supervisor`, `NodeWatchdog`, `AwakeClock` |
+| A disk or a log can hang like a peer. | `TimedReads`, `PendingRead`, `LogFlush`, `NodeLog` |
+| Hold nothing for a silent caller while another waits for it. | `RunningRequest`, `RequestBody`, `TransferTurn` |
 | A run that serves a reader ends with that reader. | `StartLeased` |
 | One library gets only its share, and each route states who may call it. | `SourceTurns`, `DiskShare`, `Route` |
 | An output appears only when it is complete, and replaces no pipe, device or log. | `AtomicOutput`, `OpenOutputs` |

@@ -67,4 +67,6 @@ Entries:
 [spreadsheet-formula-after-nul](../spreadsheet-formula-after-nul.md),
 [python-job-reads-row-numbers-as-ids](../python-job-reads-row-numbers-as-ids.md),
 [python-takes-digits-for-ids](../python-takes-digits-for-ids.md),
-[find-fails-within-its-limit](../find-fails-within-its-limit.md).
+[find-fails-within-its-limit](../find-fails-within-its-limit.md),
+[lost-connection-hangs-a-command](../lost-connection-hangs-a-command.md),
+[suspended-command-does-not-retry](../suspended-command-does-not-retry.md).

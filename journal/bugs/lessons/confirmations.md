@@ -24,3 +24,5 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [A saved load exited 2](../saved-load-exits-2.md)
 - [A given-up change landed across an override](../given-up-change-lands-across-an-override.md)
 - [Steady overrides kept a dump out](../overrides-keep-a-dump-out.md)
+- [After a repaired loss, every backup still failed](../no-backup-after-a-repaired-loss.md)
+- [A paused node blocked all backups, or all checkpoints](../paused-node-keeps-a-turn.md)

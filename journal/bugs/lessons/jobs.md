@@ -41,4 +41,5 @@ Entries:
 [older-results-entities](../older-results-entities.md),
 [plan-of-older-result-crashes](../plan-of-older-result-crashes.md),
 [voters-wait-for-old-workers-without-a-version](../voters-wait-for-old-workers-without-a-version.md),
-[job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md).
+[job-inherits-a-damaged-file](../job-inherits-a-damaged-file.md),
+[one-bad-node-uses-all-tries](../one-bad-node-uses-all-tries.md).

@@ -91,4 +91,7 @@ Entries:
 [slow-voters-restart-for-ever](../slow-voters-restart-for-ever.md),
 [stepping-down-loses-a-reply](../stepping-down-loses-a-reply.md),
 [reused-ip-cuts-off-a-node](../reused-ip-cuts-off-a-node.md),
-[p521-certificates-stop-the-cluster](../p521-certificates-stop-the-cluster.md).
+[p521-certificates-stop-the-cluster](../p521-certificates-stop-the-cluster.md),
+[background-loop-ends-for-good](../background-loop-ends-for-good.md),
+[blocked-log-hangs-every-job](../blocked-log-hangs-every-job.md),
+[transport-repeats-any-call](../transport-repeats-any-call.md).

@@ -38,4 +38,9 @@ Entries:
 [result-of-many-files-fails-at-commit](../result-of-many-files-fails-at-commit.md),
 [slow-start-after-many-nights](../slow-start-after-many-nights.md),
 [two-states-near-the-limit](../two-states-near-the-limit.md),
-[waiting-commands-pass-the-metadata-limit](../waiting-commands-pass-the-metadata-limit.md).
+[waiting-commands-pass-the-metadata-limit](../waiting-commands-pass-the-metadata-limit.md),
+[one-small-node-refuses-the-entities](../one-small-node-refuses-the-entities.md),
+[two-components-share-one-limit](../two-components-share-one-limit.md),
+[small-nodes-cannot-read-a-large-nodes-result](../small-nodes-cannot-read-a-large-nodes-result.md),
+[forbidden-joins-take-a-pass-each](../forbidden-joins-take-a-pass-each.md),
+[members-weight-omits-earlier-keys](../members-weight-omits-earlier-keys.md).

@@ -46,4 +46,9 @@ Entries:
 [read-error-refuses-a-sound-zip](../read-error-refuses-a-sound-zip.md),
 [healing-never-reaches-the-node-with-room](../healing-never-reaches-the-node-with-room.md),
 [healing-alternates-between-two-hanging-disks](../healing-alternates-between-two-hanging-disks.md),
-[confirmation-counts-a-holder-that-died-in-it](../confirmation-counts-a-holder-that-died-in-it.md).
+[confirmation-counts-a-holder-that-died-in-it](../confirmation-counts-a-holder-that-died-in-it.md),
+[full-compute-disk-fails-the-job](../full-compute-disk-fails-the-job.md),
+[removed-scratch-counts-as-a-full-disk](../removed-scratch-counts-as-a-full-disk.md),
+[stuck-read-hangs-an-export](../stuck-read-hangs-an-export.md),
+[sync-hangs-in-the-leaders-log](../sync-hangs-in-the-leaders-log.md),
+[unreadable-checkpoint-is-never-replaced](../unreadable-checkpoint-is-never-replaced.md).
