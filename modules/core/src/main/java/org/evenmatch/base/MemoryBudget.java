@@ -65,6 +65,10 @@ public final class MemoryBudget {
 
   private static final MemoryUse[] USES = MemoryUse.values();
 
+  /** A bit for each of the uses with which loads and exports begin. */
+  private static final int REQUESTS =
+      1 << MemoryUse.EXPORT.ordinal() | 1 << MemoryUse.LOAD.ordinal();
+
   private final Map<MemoryUse, Quota> quotas;
   private final long capacity;
 
@@ -85,6 +89,9 @@ public final class MemoryBudget {
 
   /** The reservations that have been asked for, and not closed. */
   private final Set<Reservation> unclosed = new HashSet<>();
+
+  private int pauses;
+  private volatile long requestsBegun;
 
   private record Loan(Reservation reservation, LongConsumer giveBack) {}
 
@@ -150,6 +157,18 @@ public final class MemoryBudget {
       synchronized (MemoryBudget.this) {
         set(wanted, bytes + Math.clamp(most - bytes, 0, room(use, false)));
         return bytes;
+      }
+    }
+
+    /**
+     * For memory that is held whether or not it is reserved. It reserves so many bytes as far as
+     * there is room now, so that other work takes less. Call it again while it may lack some.
+     */
+    public void track(long inUse) {
+      if (inUse > bytes) {
+        grow(inUse);
+      } else if (inUse < bytes) {
+        resize(inUse, inUse);
       }
     }
 
@@ -260,6 +279,24 @@ public final class MemoryBudget {
             .anyMatch(
                 each ->
                     each.use == use && each.owner.equals(holder) && each.granted.getCount() == 0);
+  }
+
+  /** Tells later on whether any load or export has held memory from now until then. */
+  public synchronized BooleanSupplier watchRequests() {
+    boolean running = held(MemoryUse.EXPORT) + held(MemoryUse.LOAD) > 0;
+    long before = requestsBegun;
+    return () -> running || requestsBegun != before;
+  }
+
+  /** Lets no load or export begin until the returned action has run, which it must do once. */
+  public synchronized Runnable pauseRequests() {
+    pauses++;
+    return () -> {
+      synchronized (this) {
+        pauses--;
+        grant();
+      }
+    };
   }
 
   /** A reservation of no bytes, for a use that only {@linkplain Reservation#resize resizes}. */
@@ -377,7 +414,7 @@ public final class MemoryBudget {
   /** Serves the line. It allocates nothing, as it also runs in a full heap. */
   private void grant() {
     Arrays.fill(owed, 0);
-    int blockedUses = 0;
+    int blockedUses = pauses > 0 ? REQUESTS : 0;
     for (int place = 0; place < line.size(); place++) {
       Reservation next = line.get(place);
       int use = next.use.ordinal();
@@ -394,6 +431,7 @@ public final class MemoryBudget {
         owed[use] = size;
       } else {
         line.remove(place--);
+        requestsBegun = requestsBegun + (REQUESTS >> use & 1);
         asked[use] += next.wanted;
         held[use] += size;
         next.setParked(false);

@@ -4,9 +4,12 @@ package org.evenmatch.base;
  * What a reservation of a {@link MemoryBudget} is for.
  *
  * <p>The order is the order of waiting: work that holds a reservation may wait only for one of a
- * later use, on its own node or on another. The first five uses never wait.
+ * later use, on its own node or on another. The first six uses never wait.
  */
 public enum MemoryUse {
+  /** The part of a voter's metadata that has no room outside the budget. */
+  METADATA,
+
   /** Partitions on the heap. Without room they go to scratch files. */
   PARTITIONS,
   /** Values that tasks share. Without room they are loaded again. */
@@ -15,7 +18,7 @@ public enum MemoryUse {
   READ_AHEAD,
   /** Files of a small run that wait for its commit. Without room they are saved at once. */
   UNSAVED,
-  /** What the leader holds for a run that it drives. Without room, the run begins later. */
+  /** What the leader holds for the runs that it drives, which wait within limits of their own. */
   RUN,
   /** A pass over a whole result: a Parquet row group, and the pairs that are fetched ahead. */
   EXPORT,

@@ -1,6 +1,11 @@
 package org.evenmatch.runtime;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.MemoryBudget;
@@ -16,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskMemory {
   /** A task gets several shares only if so many like it fit in all tasks' memory. */
   private static final int FEWEST_ENLARGED = 4;
+
+  /** Long enough for a task's next try, and shorter than a load waits for its admission. */
+  private static final Duration REQUESTS_PAUSE = Duration.ofSeconds(10);
 
   private final MemoryBudget budget;
   private final MemoryBudget.Quota quota;
@@ -50,6 +58,7 @@ public final class TaskMemory {
   public final class Lease {
     private MemoryBudget.@Nullable Reservation reservation;
     private @Nullable HeapReserve watched;
+    private BooleanSupplier besideRequests = () -> false;
     private long asked;
     private int enlargedShares;
     private boolean hasPlace;
@@ -111,6 +120,22 @@ public final class TaskMemory {
       }
     }
 
+    /** Whether loads or exports have run since the task last got memory. */
+    public boolean ranBesideRequests() {
+      return besideRequests.getAsBoolean();
+    }
+
+    /**
+     * A full heap ends the node's loads and exports. This keeps them from coming back at once, so
+     * that the task's next try shows whether it fits by itself.
+     */
+    public void pauseRequests() {
+      Executor later =
+          CompletableFuture.delayedExecutor(
+              REQUESTS_PAUSE.toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
+      later.execute(budget.pauseRequests());
+    }
+
     public void end() {
       if (reservation != null) {
         reservation.close();
@@ -148,6 +173,7 @@ public final class TaskMemory {
       }
       asked = bytes;
       watched = reserves.get();
+      besideRequests = budget.watchRequests();
     }
   }
 
