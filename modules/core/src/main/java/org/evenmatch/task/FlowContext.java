@@ -63,6 +63,14 @@ public interface FlowContext {
   /** Says that its tasks will score about so many pairs in all. */
   default void expectComparisons(long pairs) {}
 
+  /**
+   * Comes before the flow plans so many tiles, which it may then hold until it ends. A large plan
+   * waits for its memory, and one that can never fit is refused. Tasks are counted when submitted.
+   */
+  default void reserveTiles(long count) {
+    PlanPart.TILES.require(count, PlanPart.TILES.bytes(count), Runtime.getRuntime().maxMemory());
+  }
+
   /** Says that the run is not small, however little it has to do. */
   default void useAllWorkers() {}
 

@@ -52,6 +52,11 @@ public record PrefixedFlowContext(FlowContext flow, String prefix) implements Fl
   }
 
   @Override
+  public void reserveTiles(long count) {
+    flow.reserveTiles(count);
+  }
+
+  @Override
   public void useAllWorkers() {
     flow.useAllWorkers();
   }

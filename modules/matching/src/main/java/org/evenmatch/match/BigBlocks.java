@@ -43,6 +43,12 @@ final class BigBlocks implements BlockSplitter {
     List<List<BlockCuts.Stretch>> stretches =
         BlockCuts.tasks(
             rows.stream().filter(this::isGathered).toList(), granularity, resources.threads());
+    flow.reserveTiles(
+        owning.stream()
+            .filter(row -> !isGathered(row))
+            .mapToLong(
+                row -> BlockCuts.tilesOf(Math.ceilDiv(row.size(), granularity.subBlockSize())))
+            .sum());
     gathering = new Gathering(flow, round, resources, granularity, stretches);
     rows.forEach(
         row -> byFirstPart.computeIfAbsent(row.parts()[0], _ -> new ArrayList<>()).add(row));

@@ -37,7 +37,7 @@ final class Gathering {
     this.resources = resources;
     this.granularity = granularity;
     this.stretches = stretches;
-    BlockCuts.requirePlannable(stretches, Runtime.getRuntime().maxMemory());
+    flow.reserveTiles(BlockCuts.tiles(stretches));
     gather = flow.submit(round.name("gather"), GatherWork.Summary.class, gatherTasks());
   }
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.GatherWork;
-import org.evenmatch.base.Failure;
 
 /**
  * Cuts the big blocks by their rows of the {@link BlockDistributionMatrix}. A block's parts fall
@@ -22,9 +21,6 @@ public final class BlockCuts {
 
   /** Parts do not add up to runs exactly. */
   private static final double SLACK = 1.1;
-
-  /** What a tile takes in the plan, its task and the manifest. */
-  private static final int HEAP_BYTES_PER_TILE = 128;
 
   /** A run of a block: slice j belongs to the sub-block {@code firstSubBlock + j}. */
   public record Run(int firstSubBlock, int slices) {}
@@ -62,8 +58,8 @@ public final class BlockCuts {
 
   private BlockCuts() {}
 
-  /** Refuses cuts whose tiles the leader could not hold in half of this heap. */
-  public static void requirePlannable(List<List<Stretch>> tasks, long heap) {
+  /** The tiles that these cuts give. */
+  public static long tiles(List<List<Stretch>> tasks) {
     Map<Integer, Long> subBlocks = new HashMap<>();
     for (List<Stretch> task : tasks) {
       for (Stretch stretch : task) {
@@ -73,13 +69,12 @@ public final class BlockCuts {
                     stretch.row.number(), (long) run.firstSubBlock + run.slices, Math::max));
       }
     }
-    long tiles = subBlocks.values().stream().mapToLong(count -> count * (count + 1) / 2).sum();
-    if (tiles > heap / 2 / HEAP_BYTES_PER_TILE) {
-      throw Failure.badInput(
-          ("its largest blocks need %,d tiles, too many to plan in a heap of %,d MiB: give the nodes more"
-                  + " with --memory or fewer --threads, or use fewer fields or a narrower blocking rule")
-              .formatted(tiles, heap >> 20));
-    }
+    return subBlocks.values().stream().mapToLong(BlockCuts::tilesOf).sum();
+  }
+
+  /** The tiles of a block with so many sub-blocks. */
+  public static long tilesOf(long subBlocks) {
+    return subBlocks * (subBlocks + 1) / 2;
   }
 
   /**

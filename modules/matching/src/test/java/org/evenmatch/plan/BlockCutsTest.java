@@ -10,6 +10,7 @@ import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
+import org.evenmatch.task.PlanPart;
 import org.junit.jupiter.api.Test;
 
 class BlockCutsTest {
@@ -37,15 +38,19 @@ class BlockCutsTest {
     List<List<BlockCuts.Stretch>> cuts = cutsOfLongRecords(400_000, 512 << 20);
     BlockCuts.Run last = cuts.getLast().getLast().runs().getLast();
     assertThat(last.firstSubBlock() + last.slices()).isLessThan(1000);
-    BlockCuts.requirePlannable(cuts, 512 << 20);
+    requirePlannable(cuts, 512 << 20);
   }
 
   @Test
   void tilesThatTheLeaderCannotHoldAreRefusedBeforeAnyIsMade() {
-    assertThatThrownBy(
-            () -> BlockCuts.requirePlannable(cutsOfLongRecords(400_000, 16 << 20), 512 << 20))
+    assertThatThrownBy(() -> requirePlannable(cutsOfLongRecords(400_000, 16 << 20), 512 << 20))
         .isInstanceOf(Failure.class)
         .hasMessageContaining("too many to plan in a heap of 512 MiB");
+  }
+
+  private static void requirePlannable(List<List<BlockCuts.Stretch>> cuts, long heap) {
+    long tiles = BlockCuts.tiles(cuts);
+    PlanPart.TILES.require(tiles, PlanPart.TILES.bytes(tiles), heap);
   }
 
   /** Cuts a block of records of 25 KB, which lie in parts of 100. */

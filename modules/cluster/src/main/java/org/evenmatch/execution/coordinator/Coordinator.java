@@ -1,7 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionLocations;
 import org.evenmatch.execution.worker.InProcessTasks;
@@ -44,15 +42,16 @@ public final class Coordinator {
 
   private static final int WARM_UP_FROM_NODES = 50;
 
-  /** What a driver holds: a job file, a schedule, and lists of files as long as the cluster's. */
-  private static final long RUN_BYTES = 1 << 20;
+  static final String LACKS_MEMORY = "memory on the leader, which earlier runs hold";
 
+  /** A driver holds lists of files as long as the cluster's. */
   private static final long RUN_BYTES_PER_FILE = 128;
 
   final Cluster cluster;
   final Leadership leadership;
   final LeaderFiles files;
   final MemoryBudget budget;
+  final LeaderMemory memory;
   final InProcessTasks inProcess;
 
   /** How long a small run may go without logging its steps. */
@@ -66,7 +65,6 @@ public final class Coordinator {
   private final LocatedBatches batches = new LocatedBatches();
   private final long startedAt = System.nanoTime();
   private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
-  private final Map<String, MemoryBudget.Reservation> reservations = new HashMap<>();
 
   private List<Cluster.Peer> peers = List.of();
   private volatile WorkerSet workerSet =
@@ -91,6 +89,7 @@ public final class Coordinator {
     this.leadership = leadership;
     this.files = files;
     this.flows = flows;
+    this.memory = new LeaderMemory(budget, heap());
   }
 
   /** Works until the thread is interrupted. It calls {@code ready} once it can answer. */
@@ -109,6 +108,7 @@ public final class Coordinator {
         followRuns();
         if (System.nanoTime() - tickAt >= 0) {
           dispatcher.tick();
+          memory.reserve();
           warmUpIfLarge();
           tickAt = System.nanoTime() + period().toNanos() / 10;
         }
@@ -116,7 +116,7 @@ public final class Coordinator {
     } finally {
       dispatcher.close();
       drivers.values().forEach(RunDriver::stop);
-      reservations.values().forEach(MemoryBudget.Reservation::close);
+      memory.close();
     }
   }
 
@@ -126,6 +126,10 @@ public final class Coordinator {
 
   public boolean hasRuns() {
     return !ended() && !unfinished.isEmpty();
+  }
+
+  long heap() {
+    return cluster.self().member().memory();
   }
 
   AdmissionControl admission() {
@@ -203,9 +207,7 @@ public final class Coordinator {
     String waitingFor =
         !unfinished.contains(id)
             ? null
-            : admission().mayBegin(id)
-                ? "memory on the leader, which earlier runs hold"
-                : admission().turn(id);
+            : admission().mayBegin(id) ? LACKS_MEMORY : admission().turn(id);
     return new RunProgress(waitingFor, List.of(), leadership.read(s -> s.runs().get(id).figures()));
   }
 
@@ -283,7 +285,7 @@ public final class Coordinator {
     for (String id : List.copyOf(drivers.keySet())) {
       if (!latest.contains(id)) {
         Objects.requireNonNull(drivers.remove(id)).stop();
-        Objects.requireNonNull(reservations.remove(id)).close();
+        memory.end(id);
         LOG.info(
             "{} is {}",
             id,
@@ -308,15 +310,11 @@ public final class Coordinator {
   /** A run without room is tried again at the next tick. */
   private boolean reserveFor(String id) {
     long bytes =
-        RUN_BYTES + RUN_BYTES_PER_FILE * leadership.read(s -> s.files().locations().count());
-    MemoryBudget.Reservation memory = budget.open(MemoryUse.RUN);
-    if (memory.resize(0, bytes) < bytes && !admission().isFirst(id)) {
-      memory.close();
-      lacksMemory = true;
-      return false;
-    }
-    reservations.put(id, memory);
-    return true;
+        LeaderMemory.RUN_BYTES
+            + RUN_BYTES_PER_FILE * leadership.read(s -> s.files().locations().count());
+    boolean begun = memory.begin(id, bytes, admission().isFirst(id));
+    lacksMemory |= !begun;
+    return begun;
   }
 
   private static byte[] compress(byte[] bytes) {

@@ -33,6 +33,7 @@ import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.TaskPlan;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.PlanPart;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
@@ -129,6 +130,7 @@ final class DurableFlowContext implements FlowContext {
   }
 
   private <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks, boolean filler) {
+    driver.plan.add(this, PlanPart.TASKS, tasks.size());
     List<TaskPlan> plans = tasks.stream().map(TaskPlan::of).toList();
     // Work that cannot be encoded must fail here, and not inside the scheduler.
     tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
@@ -152,6 +154,11 @@ final class DurableFlowContext implements FlowContext {
   @Override
   public void expect(double nanos) {
     leader.dispatcher.change(_ -> schedule.expect(nanos));
+  }
+
+  @Override
+  public void reserveTiles(long count) {
+    driver.plan.add(this, PlanPart.TILES, count);
   }
 
   /** Waits while more work would make this run a long one, and too many others are that. */

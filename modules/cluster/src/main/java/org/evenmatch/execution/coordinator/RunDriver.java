@@ -29,6 +29,7 @@ final class RunDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
 
   final RunStatsCollector stats;
+  final RunPlan plan;
   private final Coordinator leader;
   private final String id;
   private final Thread thread;
@@ -50,6 +51,7 @@ final class RunDriver {
   RunDriver(Coordinator leader, String id) {
     this.leader = leader;
     this.id = id;
+    this.plan = new RunPlan(leader, this, id);
     this.stats = new RunStatsCollector(leader.leadership::now);
     this.thread =
         Thread.ofPlatform()
@@ -171,7 +173,8 @@ final class RunDriver {
     context = null;
     stats.setSmall(opened.isDeferred());
     stats.enrol(leader.workerSet());
-    try (opened) {
+    try (plan;
+        opened) {
       if (opened.isDeferred()) {
         new SmallFlowContext(leader, this, opened, demand).play(flow);
         return true;

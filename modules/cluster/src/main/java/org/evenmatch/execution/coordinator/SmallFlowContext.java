@@ -30,6 +30,7 @@ import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.PlanPart;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
@@ -225,6 +226,11 @@ final class SmallFlowContext implements FlowContext {
     demand = demand.max(new Demand(0, pairs));
     // The flow is about to choose who scores them.
     rankedSet = null;
+  }
+
+  @Override
+  public void reserveTiles(long count) {
+    driver.plan.add(this, PlanPart.TILES, count);
   }
 
   @Override

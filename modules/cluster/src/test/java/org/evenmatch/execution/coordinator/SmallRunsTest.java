@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.execution.TestNodes;
 import org.evenmatch.files.FileRef;
@@ -315,13 +317,15 @@ class SmallRunsTest {
 
   @Test
   void runsBeginOnlyAsFarAsTheLeaderHasMemoryForThem() {
+    nodes.close();
+    // A sixteenth of this heap has room for two runs and a half.
+    nodes = new TestNodes(folder.resolve("small"), 5, 0, 40 << 20);
     MemoryBudget budget = nodes.budgets.get("a");
-    MemoryBudget.Reservation others = budget.open(MemoryUse.RUN);
-    others.resize(0, budget.quota(MemoryUse.RUN).limit() - (5 << 19));
+    Semaphore ends = new Semaphore(0);
     Flow flow =
         _ -> {
           made.incrementAndGet();
-          holdUp(true);
+          Waits.acquire(ends, 1);
           return new Flow.Commit(true, List.of());
         };
     List<String> ids = IntStream.range(0, 6).mapToObj(_ -> submit(flow)).toList();
@@ -329,9 +333,9 @@ class SmallRunsTest {
     until(() -> made.get() == 2 && nodes.runs.status(ids.getLast()).waitingFor() != null);
     assertThat(nodes.runs.status(ids.getLast()).waitingFor()).contains("memory on the leader");
     assertThat(made).hasValue(2);
-    others.close();
+    ends.release(4);
     until(() -> made.get() == ids.size());
-    opened.countDown();
+    ends.release(2);
     assertThat(ids).allMatch(id -> nodes.await(id).state() == RunInfo.State.COMMITTED);
     until(() -> budget.held(MemoryUse.RUN) == 0);
   }
