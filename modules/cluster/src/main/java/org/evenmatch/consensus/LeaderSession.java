@@ -32,6 +32,9 @@ final class LeaderSession implements Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
   private static final int BATCH_COMMANDS = 4096;
 
+  /** A node that has had no answer for so long has hung up. */
+  private static final Duration CALLERS_PATIENCE = Duration.ofSeconds(20);
+
   /** After an entry that so many waited for, more are on their way, and the next waits for them. */
   private static final int CROWD = 3;
 
@@ -48,6 +51,8 @@ final class LeaderSession implements Leadership {
 
   private final LockedState state;
   private final StateLimit limit;
+  private final CommandBacklog backlog;
+  private final Duration patience;
   private final Function<byte[], List<CommandOutcome>> log;
   private final BlockingDeque<Proposal> queue = new LinkedBlockingDeque<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -57,6 +62,13 @@ final class LeaderSession implements Leadership {
 
   /** The {@code log} commits an entry, applies it to {@code state} and returns its outcomes. */
   LeaderSession(LockedState state, Function<byte[], List<CommandOutcome>> log) {
+    this(state, log, Runtime.getRuntime().maxMemory(), CALLERS_PATIENCE);
+  }
+
+  LeaderSession(
+      LockedState state, Function<byte[], List<CommandOutcome>> log, long heap, Duration patience) {
+    this.backlog = new CommandBacklog(heap);
+    this.patience = patience;
     this.state = state;
     this.log = log;
     limit = new StateLimit(state);
@@ -101,8 +113,27 @@ final class LeaderSession implements Leadership {
     listeners.add(listener);
   }
 
+  /**
+   * Logs a caller's command. It throws NOT_NOW at once if too many wait, and takes the command back
+   * if the log has not reached it by the time that its caller gives up.
+   */
   CommandOutcome submit(byte[] command) {
-    return Threads.get(enqueue(command));
+    try (var _ = backlog.enter(command.length)) {
+      CompletableFuture<CommandOutcome> outcome = enqueue(command);
+      if (!Threads.await(outcome, patience) && withdraw(outcome)) {
+        throw Failure.notNow("the leader's log stands still");
+      }
+      return Threads.get(outcome);
+    }
+  }
+
+  /** False if the writer has taken the proposal. */
+  private synchronized boolean withdraw(CompletableFuture<CommandOutcome> outcome) {
+    return queue.stream()
+        .filter(proposal -> proposal.outcome().equals(outcome))
+        .findFirst()
+        .map(queue::remove)
+        .orElse(false);
   }
 
   CommandOutcome query(Query<?> query) {

@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
@@ -59,6 +63,46 @@ final class LeaderSessionTest {
     assertThat(first.join() && last.join()).isTrue();
     assertThatThrownBy(() -> Threads.get(refused)).hasMessage("a mark needs a name");
     assertThat(entrySizes).containsExactly(1, 2);
+  }
+
+  @Test
+  void aCommandThatItsCallerHasGivenUpIsNeverLogged() {
+    LeaderSession stalled = new LeaderSession(state, this::commit, 1 << 30, Duration.ZERO);
+    try {
+      CompletableFuture<Boolean> first = stalled.propose(Mark.of("first"));
+      writing.join();
+
+      assertThatThrownBy(() -> stalled.submit(Wire.encode(Mark.of("abandoned"))))
+          .hasMessageContaining("stands still");
+      majority.complete(true);
+
+      assertThat(first.join() && stalled.propose(Mark.of("last")).join()).isTrue();
+      assertThat(entrySizes).containsExactly(1, 1);
+    } finally {
+      stalled.end();
+    }
+  }
+
+  @Test
+  void longCommandsBeyondTheLimitAreRefusedAndShortOnesAreNot() {
+    LeaderSession small = new LeaderSession(state, this::commit, 1 << 20, Duration.ofHours(1));
+    byte[] command = Wire.encode(Mark.of("x".repeat(40_000)));
+    try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<CommandOutcome> first = callers.submit(() -> small.submit(command));
+      writing.join();
+      Future<CommandOutcome> brief = callers.submit(() -> small.submit(Wire.encode(Mark.of("a"))));
+      try {
+        assertThatThrownBy(() -> small.submit(command)).hasMessageContaining("more commands");
+      } finally {
+        majority.complete(true);
+      }
+
+      assertThat(Threads.get(brief).open(Boolean.class)).isTrue();
+      assertThat(List.of(Threads.get(first), small.submit(command))).as("both are logged, and refused there")
+          .allSatisfy(outcome -> assertThatThrownBy(() -> outcome.open(Boolean.class)).hasMessageStartingWith("not a name"));
+    } finally {
+      small.end();
+    }
   }
 
   @Test
