@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.io.Connection;
@@ -29,6 +30,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** Jetty, serving the HTTPS connections that arrive on the node's port. */
 final class WebServer implements AutoCloseable {
@@ -37,12 +39,18 @@ final class WebServer implements AutoCloseable {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private record Adoption(CompletableFuture<Boolean> handshake) {}
+  private record Adoption(CompletableFuture<Boolean> handshake, WebConnections.Place place) {}
 
   private final Server server;
   private final Connector connector;
+  private final WebConnections connections;
 
   WebServer(Handler api, TlsEngines tls, Executor virtualThreads) {
+    this(api, tls, virtualThreads, WebConnections.ofThisProcess());
+  }
+
+  WebServer(Handler api, TlsEngines tls, Executor virtualThreads, WebConnections connections) {
+    this.connections = connections;
     QueuedThreadPool pool = new QueuedThreadPool(64, 4);
     pool.setName("http");
     pool.setDaemon(true);
@@ -56,7 +64,11 @@ final class WebServer implements AutoCloseable {
               throws Exception {
             // Jetty reports no handshake whose last bytes came without a request behind them.
             EndPoint secure = request.getConnectionMetaData().getConnection().getEndPoint();
-            ((Replaying) ((EndPoint.Wrapper) secure).unwrap()).handshake.complete(true);
+            Adoption adoption =
+                Objects.requireNonNull(((Replaying) ((EndPoint.Wrapper) secure).unwrap()).adoption);
+            adoption.handshake.complete(true);
+            adoption.place.requestBegan();
+            Request.addCompletionListener(request, _ -> adoption.place.requestEnded());
             // A handler may think for long. Only a stalled read or write should time out.
             request.addIdleTimeoutListener(_ -> false);
             return super.handle(request, response, callback);
@@ -77,10 +89,24 @@ final class WebServer implements AutoCloseable {
     LifeCycle.start(server);
   }
 
-  /** Takes over a connection whose first byte has been read. */
+  /** Takes over a connection whose first byte has been read, or closes it if too many are busy. */
   void adopt(SocketChannel channel, CompletableFuture<Boolean> handshake) throws IOException {
     channel.configureBlocking(false);
-    connector.selector.accept(channel, new Adoption(handshake));
+    WebConnections.Place place = connections.admit().orElse(null);
+    if (place == null) {
+      handshake.complete(false);
+      channel.close();
+      return;
+    }
+    // A connection that is never opened tells nobody of its end, but its handshake times out.
+    var _ =
+        handshake.thenAccept(
+            succeeded -> {
+              if (!succeeded) {
+                place.closed();
+              }
+            });
+    connector.selector.accept(channel, new Adoption(handshake, place));
   }
 
   @Override
@@ -89,7 +115,8 @@ final class WebServer implements AutoCloseable {
   }
 
   /** Tells how the handshake ends, and frees the connection if it is given up. */
-  private static void observe(SslConnection connection, CompletableFuture<Boolean> handshake) {
+  private static void observe(SslConnection connection, Adoption adoption) {
+    CompletableFuture<Boolean> handshake = adoption.handshake;
     connection.addHandshakeListener(
         new SslHandshakeListener() {
           @Override
@@ -101,6 +128,7 @@ final class WebServer implements AutoCloseable {
         new Connection.Listener() {
           @Override
           public void onOpened(Connection opened) {
+            adoption.place.opened(connection.getEndPoint()::close);
             var _ =
                 handshake.thenAccept(
                     succeeded -> {
@@ -113,6 +141,7 @@ final class WebServer implements AutoCloseable {
 
           @Override
           public void onClosed(Connection closed) {
+            adoption.place.closed();
             handshake.complete(false);
           }
         });
@@ -140,9 +169,8 @@ final class WebServer implements AutoCloseable {
                 SelectableChannel channel, EndPoint endPoint, Object attachment) {
               Connection connection =
                   getDefaultConnectionFactory().newConnection(Connector.this, endPoint);
-              CompletableFuture<Boolean> handshake = ((Adoption) attachment).handshake();
-              ((Replaying) endPoint).handshake = handshake;
-              observe((SslConnection) connection, handshake);
+              ((Replaying) endPoint).adoption = (Adoption) attachment;
+              observe((SslConnection) connection, (Adoption) attachment);
               return connection;
             }
           };
@@ -160,9 +188,9 @@ final class WebServer implements AutoCloseable {
     }
   }
 
-  /** Puts the first byte back, and knows its connection's handshake. */
+  /** Puts the first byte back, and knows its connection's handshake and place. */
   private static final class Replaying extends SocketChannelEndPoint {
-    private volatile CompletableFuture<Boolean> handshake = new CompletableFuture<>();
+    private volatile @Nullable Adoption adoption;
     private boolean replayed;
 
     Replaying(
