@@ -39,11 +39,12 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
+  final MemoryBudget budget;
   private final ExecutionService stages;
   private final Api api;
 
   public Node(NodeConfig config, DataFolder folder, TlsRpc rpc, Cluster cluster) {
-    MemoryBudget budget = Worker.budget(cluster.self().member());
+    budget = Worker.budget(cluster.self().member());
     FileStore store = own(new FileStore(folder.part("store"), cluster, rpc, budget));
     own(new GridRouter(cluster.self().member().id(), rpc, cluster::peers, store::partners));
     RunClient runs = new RunClient(cluster);

@@ -3,9 +3,9 @@ package org.evenmatch.node;
 import java.time.Duration;
 import org.evenmatch.api.ProbeServer;
 import org.evenmatch.api.StartupApi;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.FormatVersion;
 import org.evenmatch.consensus.LiveCluster;
+import org.evenmatch.consensus.StateReservation;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.FolderPlace;
@@ -29,7 +29,7 @@ public final class NodeProcess {
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
     OutOfMemoryHandler.haltsThisProcess();
-    Compression.load();
+    NativeLibraries.load();
     FormatVersion.awaitCluster();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
@@ -53,6 +53,7 @@ public final class NodeProcess {
       }
       Threads.get(cluster.joined());
       try (Node node = new Node(config, folder, rpc, cluster)) {
+        node.own(StateReservation.start(cluster, node.budget));
         shutdown.serving(node, cluster);
         cluster.serve();
         return Threads.get(cluster.expelled());
