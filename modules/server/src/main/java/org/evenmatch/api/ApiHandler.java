@@ -45,6 +45,7 @@ import org.evenmatch.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Finds a request's route, checks the caller's right to it and writes its answer or failure. */
 final class ApiHandler extends JsonHandler {
@@ -167,7 +168,13 @@ final class ApiHandler extends JsonHandler {
         // Its certificate is looked up again after the wait, as it may be revoked by then.
         sourceTurns.serve(source, own -> inTurn(serving, own, List.of(own.threads(), free)));
       }
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException | Error e) {
+      LOG.atLevel(
+              e instanceof Failure || e instanceof RejectedExecutionException
+                  ? Level.DEBUG
+                  : Level.ERROR)
+          .setCause(e)
+          .log("a request did not get its turn");
       abort(request, callback, e);
     }
   }
@@ -248,7 +255,7 @@ final class ApiHandler extends JsonHandler {
             response,
             running.inTransfers(Response.asBufferedOutputStream(request, response)));
       }
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       Failure endedBy = running.endedBy();
       HttpFailure failure = failure(request, endedBy == null || TaskMemory.ranOut(e) ? e : endedBy);
       if (response.isCommitted()) {
