@@ -35,6 +35,11 @@ public final class HeapReserve {
     return current;
   }
 
+  /** Gives up the reserve as a full heap would, so that the work which watches it fails. */
+  public static synchronized void use() {
+    current.bytes.enqueue();
+  }
+
   /** Runs the watcher as soon as a reserve is used, since work can fill one in milliseconds. */
   public static void watch(Runnable watcher) {
     WATCHERS.add(watcher);

@@ -20,6 +20,8 @@ final class OutOfMemoryHandler extends TurboFilter {
   private OutOfMemoryHandler() {}
 
   static void haltsThisProcess() {
+    Error frozen = new OutOfMemoryError("it has done nothing but collect garbage for a minute");
+    GcThrashing.watch(() -> haltOn(frozen));
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> {
           haltOn(e);
