@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,10 @@ public final class TemporaryFile implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent")
   private record Content(long size, byte[] head, int[] sums, int sumOfRest) {}
 
+  private static final ThreadLocal<AtomicLong> ON_DISK = ThreadLocal.withInitial(AtomicLong::new);
+
+  private final AtomicLong ofMaker = ON_DISK.get();
+  private long counted;
   private final Path folder;
   private final int heapBytes;
   private final boolean sparesReserve;
@@ -82,6 +87,11 @@ public final class TemporaryFile implements AutoCloseable {
   /** The same in {@code java.io.tmpdir}. */
   public static TemporaryFile ofClient(int heapBytes) {
     return in(Path.of(System.getProperty("java.io.tmpdir")), heapBytes);
+  }
+
+  /** The bytes on disk of the open files that this thread has made. */
+  public static long bytesOfThisThread() {
+    return ON_DISK.get().get();
   }
 
   public long size() {
@@ -121,6 +131,9 @@ public final class TemporaryFile implements AutoCloseable {
     } catch (IOException e) {
       throw new Fault(folder, e);
     }
+    long grown = Math.max(0, start + (to - from) - counted);
+    counted += grown;
+    ofMaker.addAndGet(grown);
     int[] sums = content.sums;
     int blocks = Math.toIntExact((start + (to - from)) / BLOCK_BYTES);
     if (blocks > sums.length) {
@@ -283,6 +296,8 @@ public final class TemporaryFile implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    ofMaker.addAndGet(-counted);
+    counted = 0;
     try (var _ = channel) {
       channel = null;
     } catch (IOException _) {

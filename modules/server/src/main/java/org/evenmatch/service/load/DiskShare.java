@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.segment.Part;
@@ -51,7 +52,7 @@ final class DiskShare {
     private final AtomicLong read = new AtomicLong();
     private final AtomicLong stored = new AtomicLong();
     private volatile Kind kind = Kind.LOAD;
-    private volatile long freeAtStart;
+
     private volatile long roomAtStart;
     private volatile long held;
     private volatile long checked;
@@ -67,7 +68,7 @@ final class DiskShare {
     @Override
     public void begin(Kind kind) {
       this.kind = kind;
-      freeAtStart = ownDisk.get().free();
+
       roomAtStart = room();
       countHolding();
     }
@@ -113,11 +114,10 @@ final class DiskShare {
     private void check() {
       long size = size();
       if (kind == Kind.REPEAT) {
-        // It stores nothing, and only the disk shows whether its format is one that is spooled.
-        DiskSpace disk = ownDisk.get();
-        long spooled = Math.min(size, freeAtStart - disk.free());
+        // It stores nothing, but the thread that reads its body spools some formats.
+        long spooled = Math.min(size, TemporaryFile.bytesOfThisThread());
         if (spooled >= CHECK_BYTES) {
-          take(spooled, 0, Math.max(0, disk.room()));
+          take(spooled, 0, Math.max(0, ownDisk.get().room()));
         }
       } else {
         // The nodes' figures lag behind a fast upload.

@@ -8,21 +8,28 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.DiskSpace;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.service.load.UploadMeter.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Five nodes, and three copies. */
 class DiskShareTest extends DatasetsFixture {
@@ -80,18 +87,39 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   @Test
-  void aRepeatSpoolsAtMostHalfOfTheRoomOnItsNode() {
+  void aRepeatSpoolsAtMostHalfOfTheRoomOnItsNode(@TempDir Path uploads) {
     UploadMeter repeat = begin(share, "lib", Kind.REPEAT);
     repeat.read(GIB);
 
-    disk = new DiskSpace(disk.total(), 20 * MIB);
-    repeat.read(MIB);
-    disk = new DiskSpace(disk.total(), 19 * MIB);
-    refused(() -> repeat.read(MIB));
+    try (TemporaryFile spool = TemporaryFile.in(uploads, 0)) {
+      spool.append(new byte[5 << 20], 0, 5 << 20);
+      disk = new DiskSpace(disk.total(), 20 * MIB);
+      repeat.read(MIB);
+      spool.append(new byte[1 << 20], 0, 1 << 20);
+      disk = new DiskSpace(disk.total(), 19 * MIB);
+      refused(() -> repeat.read(MIB));
+    }
+    assertThat(TemporaryFile.bytesOfThisThread()).isZero();
   }
 
   @Test
-  @KnownIssue(value = "a repeat is charged with what others write", failsAt = "the refusal")
+  void theRepeatOfAZipIsChargedWithItsSpool(@TempDir Path uploads) throws IOException {
+    ByteArrayOutputStream zip = new ByteArrayOutputStream();
+    try (ZipOutputStream out = new ZipOutputStream(zip)) {
+      out.setLevel(0);
+      out.putNextEntry(new ZipEntry("a.csv"));
+      out.write(("id\n" + lines(0, 200_000, "")).getBytes(StandardCharsets.UTF_8));
+    }
+    disk = new DiskSpace(disk.total(), 0);
+    UploadMeter repeat = begin(share, "lib", Kind.REPEAT);
+    Datasets.File file = new Datasets.File("a.zip", new ByteArrayInputStream(zip.toByteArray()));
+    InputStream body = repeat.reading(List.of(file).iterator()).next().bytes();
+
+    assertThatThrownBy(() -> RecordFiles.read("a.zip", body, LIB, uploads, _ -> {}))
+        .hasStackTraceContaining("this library would hold");
+  }
+
+  @Test
   void aRepeatThatSpoolsNothingIsNotRefused() {
     UploadMeter repeat = begin(share, "lib", Kind.REPEAT);
     DiskSpace afterAnotherLoad = new DiskSpace(disk.total(), 16 * MIB);
