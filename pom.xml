@@ -46,7 +46,7 @@
     <it.forks>0.25C</it.forks>
     <brotli.version>1.23.0</brotli.version>
     <jackson.version>3.3.1</jackson.version>
-    <jetty.version>12.1.15</jetty.version>
+    <jetty.version>12.1.16</jetty.version>
     <jmh.version>1.37</jmh.version>
     <!-- Each version needs its own patch in modules/cluster/src/main/patches. -->
     <ratis.version>3.3.0</ratis.version>
