@@ -12,6 +12,12 @@ final class ConnectionPool {
   /** Under half of the time after which an unused connection is closed. */
   private static final Duration REFRESH = Duration.ofMinutes(4);
 
+  /** So many free connections stay open for long. Each takes a descriptor on the peer too. */
+  private static final int KEPT = 8;
+
+  /** The others last from one round to the next, but not long beyond a burst. */
+  private static final Duration SPARE_IDLE = Duration.ofSeconds(10);
+
   private final List<SocketWatchdog.Socket> sockets = new ArrayList<>();
   private final ArrayDeque<TlsConnection> unused = new ArrayDeque<>();
   private SocketWatchdog.@Nullable Socket awake;
@@ -38,7 +44,7 @@ final class ConnectionPool {
   }
 
   synchronized void giveBack(TlsConnection connection) {
-    connection.socket().closeAfter(Protocol.CLIENT_IDLE);
+    connection.socket().closeAfter(unused.size() < KEPT ? Protocol.CLIENT_IDLE : SPARE_IDLE);
     unused.push(connection);
   }
 
