@@ -48,13 +48,16 @@ final class RunningTask extends AbstractTaskContext {
 
   /**
    * A run fails when so many of its tasks have run out on one node with no other task beside them.
-   * Loads and exports may fill a heap too.
    */
   private static final int TIMES_OUT_OF_MEMORY = 4;
+
+  /** So many times more do not count if loads or exports ran, which may have filled the heap. */
+  private static final int TIMES_BESIDE_REQUESTS = 12;
 
   /** How a run's tasks have lacked memory on this node. */
   private static final class Shortage {
     final AtomicInteger timesAlone = new AtomicInteger();
+    final AtomicInteger timesBesideRequests = new AtomicInteger();
     volatile boolean oneAtATime;
   }
 
@@ -300,6 +303,11 @@ final class RunningTask extends AbstractTaskContext {
   private Failure.Kind blame() {
     shortage.oneAtATime = true;
     if (!lease.hasAll()) {
+      return Failure.Kind.NOT_NOW;
+    }
+    if (lease.ranBesideRequests()
+        && shortage.timesBesideRequests.incrementAndGet() <= TIMES_BESIDE_REQUESTS) {
+      lease.pauseRequests();
       return Failure.Kind.NOT_NOW;
     }
     return shortage.timesAlone.incrementAndGet() < TIMES_OUT_OF_MEMORY

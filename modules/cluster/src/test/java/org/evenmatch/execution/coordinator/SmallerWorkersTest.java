@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
@@ -51,9 +50,6 @@ class SmallerWorkersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a task is blamed for a heap that loads and exports have filled",
-      failsAt = "state")
   void aRunOutlastsAnExportThatKeepsFillingTheHeap(@TempDir Path folder) {
     try (TestNodes nodes = new TestNodes(folder, 1, 0, 128 << 20);
         var _ = nodes.budgets.get("a").reserve(MemoryUse.EXPORT)) {
