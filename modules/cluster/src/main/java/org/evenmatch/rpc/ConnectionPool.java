@@ -13,7 +13,7 @@ final class ConnectionPool {
   private static final Duration REFRESH = Duration.ofMinutes(4);
 
   /** So many free connections stay open for long. Each takes a descriptor on the peer too. */
-  private static final int KEPT = 8;
+  static final int KEPT = 8;
 
   /** The others last from one round to the next, but not long beyond a burst. */
   private static final Duration SPARE_IDLE = Duration.ofSeconds(10);
@@ -22,6 +22,15 @@ final class ConnectionPool {
   private final ArrayDeque<TlsConnection> unused = new ArrayDeque<>();
   private SocketWatchdog.@Nullable Socket awake;
   private long refreshedAt = System.nanoTime();
+  private final Duration spareIdle;
+
+  ConnectionPool() {
+    this(SPARE_IDLE);
+  }
+
+  ConnectionPool(Duration spareIdle) {
+    this.spareIdle = spareIdle;
+  }
 
   synchronized void add(SocketWatchdog.Socket socket) {
     open();
@@ -44,7 +53,7 @@ final class ConnectionPool {
   }
 
   synchronized void giveBack(TlsConnection connection) {
-    connection.socket().closeAfter(unused.size() < KEPT ? Protocol.CLIENT_IDLE : SPARE_IDLE);
+    connection.socket().closeAfter(unused.size() < KEPT ? Protocol.CLIENT_IDLE : spareIdle);
     unused.push(connection);
   }
 
