@@ -47,7 +47,10 @@ final class LeaderMemory implements AutoCloseable {
 
   /** Whether a run may begin, which then holds so many bytes until it {@linkplain #end ends}. */
   synchronized boolean begin(String id, long bytes, boolean anyway) {
-    if (!anyway && begunBytes() + bytes > runLimit) {
+    // In a small heap, the few runs with large plans would otherwise keep all others from
+    // beginning.
+    long giants = plans.values().stream().filter(it -> it.large || it.inLine).count();
+    if (!anyway && begunBytes() - giants * RUN_BYTES + bytes > runLimit) {
       return false;
     }
     begun.put(id, bytes);

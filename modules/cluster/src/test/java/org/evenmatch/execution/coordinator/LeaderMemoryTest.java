@@ -68,6 +68,18 @@ final class LeaderMemoryTest {
   }
 
   @Test
+  void eightGiantsLeaveTheSmallestLeaderRoomForASmallRun() {
+    long heap = 123 << 20;
+    LeaderMemory least = new LeaderMemory(MemoryPlan.of(heap, 4).nodeBudget(1), heap);
+    for (String id : jobs.unfinished().subList(0, 8)) {
+      assertThat(least.begin(id, LeaderMemory.RUN_BYTES, false)).isTrue();
+      assertThat(least.tryPlan(id, 25 << 20, jobs)).isEqualTo(id.equals("job-1"));
+    }
+
+    assertThat(least.begin("job-9", LeaderMemory.RUN_BYTES, false)).isTrue();
+  }
+
+  @Test
   void aRunBeginsAlthoughPlansHaveFilledTheBudget() {
     assertThat(plans(1, 680)).isTrue();
     assertThat(budget.held(MemoryUse.RUN)).isEqualTo(budget.ceiling(MemoryUse.RUN));
