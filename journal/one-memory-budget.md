@@ -45,7 +45,7 @@ A request is now also sized by the claims of older requests of earlier uses. `aL
   Making it wait for them would let one slow upload stop a job.
 - **A task's `needs` is never refused**, even beyond the capacity. Those figures are upper estimates, and jobs that pass today would fail. The task runs alone with
   everything, and fails only if it does run out. Parquet pages and components of entities know their size, and are refused at once.
-- **The metadata, relays, the decoding of other nodes' look-ups and the warm-up** reserve nothing. They live in the quarter outside the budget. The metadata's own limit is that whole quarter.
+- **Relays, the decoding of other nodes' look-ups and the warm-up** reserve nothing. They live in the quarter outside the budget. So does the metadata, up to an eighth of the heap. [The rest of it is reserved](one-budget-on-the-leader.md), as far as the floors allow.
 
 ## A task can still end its node
 

@@ -1,4 +1,4 @@
-# A task that fills the heap can freeze its node (open)
+# A task that fills the heap froze its node
 
 **Found by** a developer who tried very large components.
 
@@ -6,8 +6,11 @@
 
 **Cause.** Each collection frees a few bytes, so the JVM neither clears the `HeapReserve` nor throws. Such a node holds about 60 of its 114 MiB without any task.
 
-**Fix.** None yet.
+**Fix.** `GcThrashing` watches the share of time that goes to full collections. After 20 s above 90% it frees the reserve, which fails the node's tasks and requests. After 60 s the node exits, as for any lack of memory.
+A tester had meanwhile seen a leader frozen for over four minutes.
 
-**Test.** `OutOfMemoryHandlerTest.aNodeOutlivesATaskThatLeavesItsThreadsNoHeap` is the known issue for a task that outgrows its reservation between two checks. It shows the exit, not the freeze.
+**Test.** `GcThrashingTest`. That a task can end its node [stays open](../one-memory-budget.md#a-task-can-still-end-its-node).
 
-**What failed.** A thread freed the reserve after ten full collections that took over 95% of the time. With the many sources' fix left out, the node still froze in both runs; in one, the task had filled the reserve's room as well. A task notices only at its next check. Ending the node instead would also end ones that are merely slow.
+**Cost.** A node that is merely that slow for a minute ends too.
+
+**What failed.** A thread freed the reserve after ten full collections that took over 95% of the time. With the many sources' fix left out, the node still froze in both runs; in one, the task had filled the reserve's room as well. A task notices only at its next check. So freeing it is only the first step.

@@ -6,6 +6,9 @@
 
 **Cause.** It was not isolated. Probably the requests take more than they reserve. A task's four tries count whenever no other *task* runs beside it.
 
-**Still open.** No fix was built. Not counting a try beside a load or an export would let a task that can never fit fill the heap again and again, and each full heap ends the node's requests.
+**Fix.** A try that ran out beside a load or an export does not count, up to twelve times for a run on a node. The full heap has ended those requests, and the node then begins no new ones for 10 s.
+So the next try runs by itself, and a task that can never fit still fails soon.
 
-**Test.** `SmallerWorkersTest.aRunOutlastsAnExportThatKeepsFillingTheHeap` is a known issue. It pretends the full heap, so it shows only the counting.
+**Test.** `SmallerWorkersTest.aRunOutlastsAnExportThatKeepsFillingTheHeap` and `PausedRequestsTest`. The first pretends the full heap, and the mix that showed the bug was not run again.
+
+**Cost.** After such a try, loads and exports on that node wait for up to 10 s.

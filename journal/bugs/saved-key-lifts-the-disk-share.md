@@ -12,6 +12,7 @@
 
 **Cost.** One look at the disk for each 64 KiB of a repeat.
 
-**Still open.** A test of this fix saw a repeat of CSV get 503, as other writers took half of the room meanwhile and its body was larger than the rest (`aRepeatThatSpoolsNothingIsNotRefused`, expected to fail). Nothing is lost, so the fix stays. An exact count needs every reader to report its temporary files, some of which have no name; that was not tried.
+**What that fix caused.** A test of it saw a repeat of CSV get 503, as other writers took half of the room meanwhile. All spools now go through `TemporaryFile`, which counts them for the thread that made them.
+A repeat is charged with that count alone (`aRepeatThatSpoolsNothingIsNotRefused`, `theRepeatOfAZipIsChargedWithItsSpool`), and looks at the disk only if it has spooled.
 
 **Not chosen.** Counting the whole body with a holding of 0. The cluster's figure includes the reserve, so the 10 MiB that showed the bug would still have passed. And on full disks it would refuse the repeat of a CSV file, which needs no room.
