@@ -98,8 +98,12 @@ final class LeaderSessionTest {
       }
 
       assertThat(Threads.get(brief).open(Boolean.class)).isTrue();
-      assertThat(List.of(Threads.get(first), small.submit(command))).as("both are logged, and refused there")
-          .allSatisfy(outcome -> assertThatThrownBy(() -> outcome.open(Boolean.class)).hasMessageStartingWith("not a name"));
+      assertThat(List.of(Threads.get(first), small.submit(command)))
+          .as("both are logged, and refused there")
+          .allSatisfy(
+              outcome ->
+                  assertThatThrownBy(() -> outcome.open(Boolean.class))
+                      .hasMessageStartingWith("not a name"));
     } finally {
       small.end();
     }
