@@ -55,6 +55,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
   private final Abdication abdication = new Abdication();
+  private final CallLimit calls = new CallLimit(METADATA_TIMEOUT);
   private volatile String lacks = "its services do not run yet";
   private volatile boolean closed;
 
@@ -349,7 +350,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   private <Q, A> A callPatiently(Operation<Q, A> operation, Supplier<Q> request) {
-    return callLeaderWith(operation, request, METADATA_TIMEOUT);
+    return calls.inTurn(
+        operation.name(), () -> callLeaderWith(operation, request, METADATA_TIMEOUT));
   }
 
   @Override
