@@ -27,6 +27,11 @@ Once all holders wait, one of them may overdraw, and it never waits again. The m
 
 Only the eight oldest runs of a kind may go on for long. A ninth that held a large plan would wait for them, and they for its memory. So it gets a large plan only in its turn.
 
+The first version let a small job wait all the same: a leader of `384m` has room to begin seven runs, and seven giants that waited for their plans held it.
+Runs with a large plan, or in line for one, no longer count against that room.
+
+After a change of leader, whichever giant is replayed first gets the memory. The one that was scoring keeps its accepted tasks, but may have to wait.
+
 ## Options that lost
 
 None of them was built.

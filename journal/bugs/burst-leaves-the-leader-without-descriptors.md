@@ -3,6 +3,7 @@
 **Found by** a tester.
 
 **How it showed.** 1,000 clients asked four followers for the position at once, and left. Two minutes later the leader still had all its 1,050 descriptors open, and accepted nobody.
+Calls for the position have since been shared, but the same burst for a job's status still did it.
 
 **Cause.** Each call to the leader took a connection, with no limit, and the followers kept all of them for nine minutes.
 

@@ -9,7 +9,7 @@
 **Fix.** `GcThrashing` watches the share of time that goes to full collections. After 20 s above 90% it frees the reserve, which fails the node's tasks and requests. After 60 s the node exits, as for any lack of memory.
 A tester had meanwhile seen a leader frozen for over four minutes.
 
-**Test.** `GcThrashingTest`. That a task can end its node [stays open](../one-memory-budget.md#a-task-can-still-end-its-node).
+**Test.** `GcThrashingTest`. A program that kept its heap of 48 MiB full under this handler exited after 64 s. That a task can end its node [stays open](../one-memory-budget.md#a-task-can-still-end-its-node).
 
 **Cost.** A node that is merely that slow for a minute ends too.
 

@@ -17,4 +17,4 @@ The first fix announced the whole window at once, and so refused a piped file of
 The limit stays. A node of 512m refuses a table of 150 MB from `zstd --long` once 119 MiB of the window are filled. The decoder really holds that memory, and any later byte may refer to all of it, so a node cannot admit it without passing its `--memory`.
 
 **Still open** (`AnnouncedMemoryTest.anAnnouncedWindowLiesOnTheHeap`, expected to fail). The window is reserved from the heap's budget, but the JVM does not give that part of its heap back.
-The library allocates the window itself, in native code. A fix needs a decoder that works on the heap, or 128 MiB less heap on every node. Neither was built.
+The library allocates the window itself, in native code. A fix needs a decoder that works on the heap, or 128 MiB less heap on every node. Neither was built: aircompressor's decoder works on the heap, but its version 2.0.3 limits a window to 8 MiB.
