@@ -30,7 +30,8 @@ Only the eight oldest runs of a kind may go on for long. A ninth that held a lar
 The first version let a small job wait all the same: a leader of `384m` has room to begin seven runs, and seven giants that waited for their plans held it.
 Runs with a large plan, or in line for one, no longer count against that room.
 
-After a change of leader, whichever giant is replayed first gets the memory. The one that was scoring keeps its accepted tasks, but may have to wait.
+It also gave the memory to whichever giant a new leader replayed first, so each change of leader set another job going.
+A run now logs once that it has had a large plan, and the others wait until the replay is over.
 
 ## Options that lost
 

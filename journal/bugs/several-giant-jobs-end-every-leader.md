@@ -10,4 +10,4 @@
 
 **Test.** `LargePlansTest` and `LeaderMemoryTest`.
 
-**Cost.** Jobs whose plans together pass a quarter of the leader's heap take turns. A plan of up to 1 MiB costs an addition for each stage.
+**Cost.** Jobs whose plans together pass a quarter of the leader's heap take turns. A plan of up to 1 MiB costs an addition for each stage, and one of over a 64th of the heap one more log entry.

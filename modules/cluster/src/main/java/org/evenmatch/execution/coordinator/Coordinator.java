@@ -128,6 +128,11 @@ public final class Coordinator {
     return !ended() && !unfinished.isEmpty();
   }
 
+  /** Whether this leader has yet to replay the flows that it took over. */
+  boolean isReplaying() {
+    return !replayed.isDone();
+  }
+
   long heap() {
     return cluster.self().member().memory();
   }

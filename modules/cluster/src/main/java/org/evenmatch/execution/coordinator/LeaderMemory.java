@@ -86,6 +86,11 @@ final class LeaderMemory implements AutoCloseable {
     return true;
   }
 
+  /** Whether a plan of this size could never have the room of the small ones. */
+  boolean isLarge(long bytes) {
+    return bytes > smallLimit / SMALL_SHARE;
+  }
+
   /** Gives back a run's plan, or its place in line. */
   synchronized void dropPlan(String id) {
     plans.remove(id);

@@ -10,6 +10,9 @@ final class RunPlan implements AutoCloseable {
   /** Every node can plan so much, so no verdict needs to be logged. */
   private static final long FITS_ANY_HEAP = 56 << 20;
 
+  /** The decision that tells a next leader that the run has had the memory for a large plan. */
+  private static final String HAS_PLANNED = "has-planned";
+
   private final Coordinator leader;
   private final RunDriver driver;
   private final String id;
@@ -30,6 +33,9 @@ final class RunPlan implements AutoCloseable {
     }
     if (total > LeaderMemory.RUN_BYTES && count > 0) {
       driver.patiently(() -> reserve(part, total), () -> {});
+      if (leader.memory.isLarge(total)) {
+        flow.decide(HAS_PLANNED, Boolean.class, () -> true);
+      }
     }
     bytes = total;
   }
@@ -43,6 +49,12 @@ final class RunPlan implements AutoCloseable {
     if (total > FITS_ANY_HEAP && !part.fits(total, leader.heap())) {
       throw Failure.notNow(
           "a leader with more --memory, as its plan takes %,d MiB".formatted(total >> 20));
+    }
+    // The runs that were at work under the last leader get their memory back first.
+    if (leader.memory.isLarge(total)
+        && leader.isReplaying()
+        && leader.leadership.read(state -> state.runs().get(id).decision(HAS_PLANNED).isEmpty())) {
+      throw Failure.notNow(Coordinator.LACKS_MEMORY);
     }
     AdmissionControl admission = leader.admission();
     if (!leader.memory.tryPlan(id, total, admission)) {

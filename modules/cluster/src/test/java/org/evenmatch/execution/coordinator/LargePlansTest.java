@@ -65,6 +65,27 @@ final class LargePlansTest {
   }
 
   @Test
+  void theGiantThatWasAtWorkGoesOnUnderTheNextLeader() {
+    CompletableFuture<Boolean> counted = new CompletableFuture<>();
+    String older =
+        nodes.submit(
+            context -> {
+              Waits.result(counted);
+              context.reserveTiles(GIANT);
+              return new Flow.Commit(Waits.result(scored), List.of());
+            });
+    submit(GIANT);
+    until(() -> planned.get() == 1);
+    counted.complete(true);
+
+    nodes.cluster.setLeader("b");
+
+    until(() -> planned.get() == 2 && waiting(List.of(older), "memory on the leader") == 1);
+    scored.complete(true);
+    assertCommits(older);
+  }
+
+  @Test
   void aPlanThatSomeLeaderCouldNotHoldIsRefusedAtOnce() {
     nodes.start("d", 512 << 20);
     scored.complete(true);
