@@ -32,11 +32,13 @@ final class FrozenState {
   private final Consumer<Long> onSize;
 
   /** What counts towards a state's size beside its encoded bytes. */
-  record Scale(LongSupplier nameBytes, boolean restoring) {
+  record Scale(LongSupplier nameBytes, long least, boolean restoring) {
     static Scale of(ClusterState state) {
       Stream<String> names = state.datasets().fieldNames();
       return new Scale(
-          () -> names.mapToLong(Scale::bytes).sum(), state.backups().restoring != null);
+          () -> names.mapToLong(Scale::bytes).sum(),
+          StateLimit.leastSize(state),
+          state.backups().restoring != null);
     }
 
     private static long bytes(String name) {
@@ -48,7 +50,8 @@ final class FrozenState {
       // A restore's parts are compressed already, and it has passed a limit of its own.
       return restoring
           ? plain / BackupState.OVERSHOOT
-          : Math.max(plain + nameBytes.getAsLong(), COMPRESSED_WEIGHT * frame.bytes());
+          : Math.max(
+              Math.max(least, plain + nameBytes.getAsLong()), COMPRESSED_WEIGHT * frame.bytes());
     }
   }
 

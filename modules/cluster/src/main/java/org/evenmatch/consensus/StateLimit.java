@@ -20,6 +20,12 @@ public final class StateLimit {
   /** Below this, the keys that the cluster remembers could use up the limit. */
   private static final long LEAST_BYTES = 32 << 20;
 
+  /** What a node holds without metadata, and the least that its work needs beside that. */
+  private static final long NODE_BYTES = 80 << 20;
+
+  /** A decoded batch, with its files and its share of a snapshot. */
+  private static final int BATCH_HEAP_BYTES = 2048;
+
   /** The state is measured again after commands of this share of the limit. */
   private static final int STEPS = 16;
 
@@ -92,6 +98,16 @@ public final class StateLimit {
 
   private boolean mayHaveShrunk() {
     return Threads.passed(RECHECK, measuredAt) && !state.read(Census::of).equals(measured);
+  }
+
+  /**
+   * The size that a state counts as for its batches alone. It reaches the limit when they would
+   * fill the smallest heap, which on the smallest nodes comes before their encoded bytes do.
+   */
+  static long leastSize(ClusterState state) {
+    Collection<Member> members = state.members().all();
+    long mostBatches = (Member.smallestHeap(members) - NODE_BYTES) / BATCH_HEAP_BYTES;
+    return mostBatches <= 0 ? 0 : state.datasets().keptBatches() * bytesFor(members) / mostBatches;
   }
 
   /** The most that the state of a cluster with these members may take. */

@@ -160,6 +160,21 @@ class StateSizeTest {
   }
 
   @Test
+  void batchesCountAsFullOnceTheyWouldFillTheSmallestHeap() {
+    // It has room for 512 batches.
+    apply(new AdmitMember(new Member("a", "a", "a:1", "", 1, 81 << 20)));
+    Batch batch = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    IntStream.range(0, 512).forEach(i -> apply(new CommitBatch(begin("k" + i), batch, 0, 0, null)));
+    assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
+
+    apply(new CommitBatch(begin("last"), batch, 0, 0, null));
+    var _ = state.encode();
+
+    assertThatThrownBy(() -> new StateLimit(state).admit(true, 0))
+        .hasMessageContaining("over the limit");
+  }
+
+  @Test
   void refusalsDoNotFillTheSmallestState() {
     load();
     String reason = "\u044f".repeat(300);
