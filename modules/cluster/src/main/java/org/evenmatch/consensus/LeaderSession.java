@@ -128,6 +128,7 @@ final class LeaderSession implements Leadership {
   }
 
   /** False if the writer has taken the proposal. */
+  @SuppressWarnings("UndefinedEquals") // A future equals only itself.
   private synchronized boolean withdraw(CompletableFuture<CommandOutcome> outcome) {
     return queue.stream()
         .filter(proposal -> proposal.outcome().equals(outcome))

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -91,7 +92,7 @@ public final class MemoryBudget {
   private final Set<Reservation> unclosed = new HashSet<>();
 
   private int pauses;
-  private volatile long requestsBegun;
+  private final AtomicLong requestsBegun = new AtomicLong();
 
   private record Loan(Reservation reservation, LongConsumer giveBack) {}
 
@@ -284,8 +285,8 @@ public final class MemoryBudget {
   /** Tells later on whether any load or export has held memory from now until then. */
   public synchronized BooleanSupplier watchRequests() {
     boolean running = held(MemoryUse.EXPORT) + held(MemoryUse.LOAD) > 0;
-    long before = requestsBegun;
-    return () -> running || requestsBegun != before;
+    long before = requestsBegun.get();
+    return () -> running || requestsBegun.get() != before;
   }
 
   /** Lets no load or export begin until the returned action has run, which it must do once. */
@@ -431,7 +432,7 @@ public final class MemoryBudget {
         owed[use] = size;
       } else {
         line.remove(place--);
-        requestsBegun = requestsBegun + (REQUESTS >> use & 1);
+        requestsBegun.addAndGet(REQUESTS >> use & 1);
         asked[use] += next.wanted;
         held[use] += size;
         next.setParked(false);
