@@ -66,6 +66,8 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | --- | --- |
 | Bound every structure in bytes. The code that allocates states the size, and the request fails, not the node. | `MemoryBudget`, `OversizeAccount` |
 | Every voter holds the whole state, so check its size before a command is logged. | `StateLimit` |
+| What the leader holds for others is reserved before it is made, also in a replay. | `LeaderMemory`, `CommandBacklog`, `WebConnections` |
+| What loads only once loads at the start. | `NativeLibraries` |
 | One node's size is not every node's. Work that does not fit moves, and a reader bounds what it decodes. | `RetryPlacement`, `HeapTooSmall`, `PageDecoder` |
 | Lasting work is watched, and a process's own pause is no time-out. | `Supervisor`, `NodeWatchdog`, `AwakeClock` |
 | A disk or a log can hang like a peer. | `TimedReads`, `PendingRead`, `LogFlush`, `NodeLog` |

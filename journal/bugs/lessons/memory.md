@@ -43,4 +43,9 @@ Entries:
 [two-components-share-one-limit](../two-components-share-one-limit.md),
 [small-nodes-cannot-read-a-large-nodes-result](../small-nodes-cannot-read-a-large-nodes-result.md),
 [forbidden-joins-take-a-pass-each](../forbidden-joins-take-a-pass-each.md),
-[members-weight-omits-earlier-keys](../members-weight-omits-earlier-keys.md).
+[members-weight-omits-earlier-keys](../members-weight-omits-earlier-keys.md),
+[several-giant-jobs-end-every-leader](../several-giant-jobs-end-every-leader.md),
+[smaller-leader-fails-a-running-job](../smaller-leader-fails-a-running-job.md),
+[burst-leaves-the-leader-without-descriptors](../burst-leaves-the-leader-without-descriptors.md),
+[one-shortage-breaks-parquet-until-restart](../one-shortage-breaks-parquet-until-restart.md),
+[abandoned-commands-pile-up](../abandoned-commands-pile-up.md).
