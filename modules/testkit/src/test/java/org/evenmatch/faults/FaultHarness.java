@@ -77,6 +77,14 @@ public final class FaultHarness implements Callable<Integer> {
   private boolean recoveries;
 
   @Option(
+      names = "--files",
+      split = ",",
+      description =
+          "Instead, reads and writes fail, stick and flip a bit in each of these kinds of file in"
+              + " turn: ${COMPLETION-CANDIDATES}. Needs Linux and cc.")
+  private List<FileEpisodes.Target> files = List.of();
+
+  @Option(
       names = "--half-cut-seconds",
       description = "How soon a new job must commit behind a bad link or disk. Default: 120.")
   private int halfCutSeconds = 120;
@@ -182,6 +190,9 @@ public final class FaultHarness implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(testbed::abandon));
     int exit = 1;
     try {
+      if (!files.isEmpty()) {
+        testbed.preloadFaults(scratch);
+      }
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
       testbed.checkCopies();
@@ -247,18 +258,14 @@ public final class FaultHarness implements Callable<Integer> {
                   new Upgrade(testbed.get(), commands, http, history, scratch.resolve("newer")))
               : Optional.empty();
       var spot = new SpotMachines(testbed.get().computeNodes, history);
-      new Nemesis(
-              testbed.get(),
-              workload,
-              reads,
-              http,
-              history,
-              possible,
-              Duration.ofSeconds(halfCutSeconds))
+      Duration limit = Duration.ofSeconds(halfCutSeconds);
+      var fileEpisodes = new FileEpisodes(testbed.get(), workload, history, files, limit);
+      new Nemesis(testbed.get(), workload, reads, http, history, possible, limit)
           .run(
               History.now() + 1000L * seconds,
-              Math.max(episodes, upgrade ? 6 : 0),
+              Math.max(episodes, upgrade ? 6 : fileEpisodes.episodes()),
               recoveries,
+              fileEpisodes,
               required,
               rolling);
       spot.finish();

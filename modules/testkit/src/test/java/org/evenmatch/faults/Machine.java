@@ -41,6 +41,9 @@ final class Machine {
   /** The options that start the newer release, if it is to run that. */
   String newerRelease = "";
 
+  /** Null unless the run strikes calls on files. */
+  FaultyFiles faultyFiles;
+
   private final Path backup;
   private final Path log;
   private final List<String> command = new ArrayList<>();
@@ -88,6 +91,9 @@ final class Machine {
     if (!isAlive()) {
       var builder = new ProcessBuilder(command);
       builder.environment().merge("EVENMATCH_JAVA_OPTS", newerRelease, (a, b) -> a + " " + b);
+      if (faultyFiles != null) {
+        builder.environment().putAll(faultyFiles.environment());
+      }
       process =
           builder
               .redirectErrorStream(true)

@@ -97,6 +97,7 @@ final class Nemesis {
       long until,
       int leastEpisodes,
       boolean recoveries,
+      FileEpisodes files,
       List<String> required,
       Optional<Upgrade> upgrade)
       throws IOException, InterruptedException {
@@ -105,6 +106,8 @@ final class Nemesis {
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
       if (recoveries) {
         recover(leader.get(), seeds.split());
+      } else if (files.episodes() > 0) {
+        files.play(leader.get());
       } else if (!leader.get().zone.isEmpty() && n % 3 == 2) {
         play(Episode.ZONE, leader.get(), seeds.split());
       } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {

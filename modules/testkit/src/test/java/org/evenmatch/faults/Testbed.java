@@ -82,6 +82,14 @@ final class Testbed {
     return Stream.concat(machines.stream(), computeNodes.stream()).toList();
   }
 
+  /** Lets {@link FileEpisodes} strike the storage nodes that start from now on. */
+  void preloadFaults(Path folder) throws IOException, InterruptedException {
+    Path library = FaultyFiles.build(commands.launcher.getParent().getParent(), folder);
+    for (Machine machine : machines) {
+      machine.faultyFiles = new FaultyFiles(library, folder.resolve(machine.name + ".rule"));
+    }
+  }
+
   /** Compute nodes are seeds too, so that the clients call them. */
   void create() throws IOException, InterruptedException {
     Path credentials = commands.cluster.getParent();
