@@ -46,7 +46,7 @@ public final class DurabilityPolicy {
       }
     }
     rule =
-        new DurabilityRule(tolerate, zones, DurabilityRule.canLoseAZone(tolerate, membersByZone));
+        new DurabilityRule(tolerate, zones, DurabilityRule.needsTwoZones(tolerate, membersByZone));
   }
 
   /** A policy that only tells which of these nodes, of either role, crowd each other. */
@@ -202,7 +202,7 @@ public final class DurabilityPolicy {
 
   /** Why three or more zones cannot lose one even with all members up, or else empty. */
   public String zonesLack() {
-    return promisesZone() || tolerate == 0 || zones() < 3
+    return !promisesZone() || DurabilityRule.canLoseAZone(tolerate, membersByZone)
         ? ""
         : "the zones are too uneven to survive the loss of one; add nodes to the small zones, until %d votes fit with at most %d in a zone"
             .formatted(voters(), tolerate);

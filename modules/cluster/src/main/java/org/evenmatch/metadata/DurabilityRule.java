@@ -21,7 +21,15 @@ public record DurabilityRule(int tolerate, Map<String, String> zones, boolean pr
         sizes.merge(member.zone(), 1, Integer::sum);
       }
     }
-    return new DurabilityRule(members.tolerate(), zones, canLoseAZone(members.tolerate(), sizes));
+    return new DurabilityRule(members.tolerate(), zones, needsTwoZones(members.tolerate(), sizes));
+  }
+
+  /**
+   * Three zones ask for that, also if they are too uneven to keep their votes after the loss of one.
+   * Saves then wait while only one zone is up, until the operator names fewer zones or adds nodes.
+   */
+  public static boolean needsTwoZones(int tolerate, Map<String, Integer> sizes) {
+    return tolerate > 0 && sizes.size() >= 3;
   }
 
   /**

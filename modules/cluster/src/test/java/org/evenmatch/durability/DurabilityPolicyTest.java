@@ -18,8 +18,12 @@ class DurabilityPolicyTest {
   }
 
   @Test
-  void zonesThatTwoLostMachinesWouldEmptyDoNotStopWrites() {
-    assertThat(new FleetState("a1 a2 a3 b1 c1").policy().isDurable(ids("a1 a2 a3"))).isTrue();
+  void unevenZonesConfirmNoFileWithinOneUntilFewerAreNamed() {
+    FleetState uneven = new FleetState("a1 a2 a3 b1 c1");
+    uneven.down.addAll(ids("b1 c1"));
+    assertThat(uneven.policy().isDurable(ids("a1 a2 a3"))).isFalse();
+    assertThat(uneven.policy().isDurable(ids("a1 a2 c1"))).isTrue();
+    assertThat(new FleetState("a1 a2 a3 b1 b2").policy().isDurable(ids("a1 a2 a3"))).isTrue();
   }
 
   @Test

@@ -54,6 +54,14 @@ class ZonesTest {
   }
 
   @Test
+  void norDoesItWhereTheZonesAreTooUnevenToLoseOne() {
+    fixture.cluster.submit(new DrainMember("e2", true));
+    fixture.atReserve.addAll(OTHERS);
+    assertThatThrownBy(() -> fixture.save("n0", bytes(9)))
+        .hasMessageContaining("a copy outside zone");
+  }
+
+  @Test
   void savesGoOnInTwoZonesWhileOneIsDown() {
     List.of("e1", "e2").forEach(fixture::kill);
     assertThat(fixture.save("n0", bytes(9)).holders()).hasSize(3).contains("w1");
