@@ -363,6 +363,10 @@ public final class DataFolder implements AutoCloseable {
     return generation < ClusterIds.since(cluster) || ancestry.disowns(generation);
   }
 
+  int format() {
+    return format;
+  }
+
   public Restored restored() {
     return restored;
   }

@@ -29,6 +29,12 @@ public record FolderPlace(
     String address, List<String> seeds, @Nullable String cluster, @Nullable Move move) {
   record Move(String from, String to) {}
 
+  /** The first format that has the file. */
+  private static final int SINCE = 7;
+
+  /** The address of an older folder that has just been restored. */
+  private static final String ANYWHERE = "";
+
   private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
 
   /**
@@ -38,10 +44,14 @@ public record FolderPlace(
    */
   public static void take(DataFolder folder, String address, List<String> seeds, boolean moved) {
     String cluster = folder.hello().cluster();
-    Optional<FolderPlace> last = read(folder);
+    Optional<FolderPlace> noted = read(folder);
+    Optional<FolderPlace> last = noted.filter(it -> !it.address.equals(ANYWHERE));
     if (!moved && !cluster.isEmpty()) {
       FolderPlace here = new FolderPlace(address, seeds, cluster, null);
       last.ifPresent(it -> here.requireSamePlace(it, folder));
+      if (noted.isEmpty() && folder.format() < SINCE) {
+        throw refusal(folder, "is from a release before 0.7.0, so it cannot tell if it is a copy");
+      }
     }
     Move move =
         last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
@@ -69,19 +79,32 @@ public record FolderPlace(
 
   /** Lets a restored folder start anywhere, unless it has run under its new id. */
   public static void forget(DataFolder folder) throws IOException {
-    if (read(folder).filter(it -> folder.hello().cluster().equals(it.cluster)).isEmpty()) {
+    String cluster = folder.hello().cluster();
+    if (read(folder).filter(it -> cluster.equals(it.cluster)).isPresent()) {
+      return;
+    }
+    if (folder.format() < SINCE) {
+      StateFile.write(file(folder), Wire.encode(new FolderPlace(ANYWHERE, List.of(), cluster, null)));
+    } else {
       Files.deleteIfExists(file(folder));
     }
   }
 
   private void requireSamePlace(FolderPlace last, DataFolder folder) {
     if (!(address.equals(last.address) && seeds.containsAll(last.seeds))) {
-      throw Failure.badInput(
-          ("%s last ran at %s with the seeds %s, and still belongs to that cluster. To keep the"
-                  + " node in its cluster, start it once with `--moved`. To make a cluster of its own"
-                  + " from a copy, run `evenmatch cluster restore` first. A new node needs an empty folder")
-              .formatted(folder.path(), last.address, String.join(",", last.seeds)));
+      throw refusal(
+          folder,
+          "last ran at %s with the seeds %s, and still belongs to that cluster"
+              .formatted(last.address, String.join(",", last.seeds)));
     }
+  }
+
+  private static Failure refusal(DataFolder folder, String why) {
+    return Failure.badInput(
+        ("%s %s. To keep the node in its cluster, start it once with `--moved`. To make a cluster of"
+                + " its own from a copy, run `evenmatch cluster restore` first. A new node needs an"
+                + " empty folder")
+            .formatted(folder.path(), why));
   }
 
   /**

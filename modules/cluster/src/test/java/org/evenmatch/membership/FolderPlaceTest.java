@@ -103,7 +103,22 @@ final class FolderPlaceTest {
   }
 
   @Test
-  void aFolderFromBeforeFormat7IsBoundToItsFirstPlace() throws IOException {
+  void aFolderFromBeforeFormat7NeedsTheOperatorsWord() throws IOException {
+    Path old = Files.createDirectory(dir.resolve("old"));
+    // An earlier release's restore says nothing about this copy.
+    Files.writeString(
+        old.resolve("identity"), "format=6\nscoring=1\ncluster=abc\nnode=def\nrestored=aa 1\n");
+    assertThatThrownBy(() -> start("old", "a", "a x y", false))
+        .hasMessageContainingAll("before 0.7.0", "--moved", "cluster restore");
+    assertThatCode(() -> start("old", "a", "a b c", true)).doesNotThrowAnyException();
+
+    RestoredFolders.restore(List.of(old), "0123456789abcdef", () -> {});
+    start("old", "x", "x y", false);
+    assertThat(old.resolve("identity")).content().contains("format=6", "node=def");
+  }
+
+  @Test
+  void aFolderThatHasLostItsNoteIsBoundToItsNextPlace() throws IOException {
     Files.delete(dir.resolve("copy/place"));
 
     start("copy", "a", "a x y", false);

@@ -104,7 +104,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--moved",
       description =
-          "The data folder has another address or fewer seeds, and is to stay in its cluster.")
+          "The data folder has another address or fewer seeds, or is from before 0.7.0, and is to stay in its cluster.")
   private boolean moved;
 
   @Option(
