@@ -6,20 +6,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Rpc;
 
 /** The two phases of one round of Paxos, whose ballot is the generation that it starts. */
 record GenerationStarter(Rpc rpc, long generation) {
-  /** A ballot above the nodes' promises. The clock and chance keep rival starts apart. */
+  private static final long CLOCK_SLACK_MILLIS = 60_000;
+
+  /** A ballot above the nodes' promises. */
   static long nextBallot(Collection<RaftNodeReport> nodes) {
     long promised = nodes.stream().mapToLong(RaftNodeReport::promised).max().orElse(0);
-    return Math.max(
-        promised + ThreadLocalRandom.current().nextInt(1, 1000), System.currentTimeMillis());
+    return ballotAfter(promised, System.currentTimeMillis(), ThreadLocalRandom.current());
+  }
+
+  /**
+   * Two starts from one promise, as from folders that were put back, must not share a number. A
+   * clock that has passed the promise parts them. Chance must, after a forced start or a fast clock.
+   */
+  static long ballotAfter(long promised, long millis, RandomGenerator random) {
+    long spread = promised - millis > CLOCK_SLACK_MILLIS ? Ancestry.FORCED_STEP : 1000;
+    return Math.max(promised + random.nextLong(1, spread), millis);
   }
 
   /** Has the nodes stop and promise, and returns the final reports of those that did. */
