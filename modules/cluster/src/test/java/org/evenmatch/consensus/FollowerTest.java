@@ -112,8 +112,27 @@ final class FollowerTest extends LoneFollower {
   }
 
   @Test
+  void followsNewTermsOnADiskThatHasNoBlockForANewSegment() throws IOException {
+    Threads.get(send(5, List.of(entry("first").setTerm(4)), 0));
+    Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    List<Path> full = List.of(current.resolve("log_inprogress_3"), current.resolve("log_inprogress_4"));
+    for (Path segment : full) {
+      Files.createSymbolicLink(segment, Path.of("/dev/full"));
+    }
+
+    Threads.get(send(6, List.of(entry("first").setTerm(4), entry("second").setTerm(5), entry("new")), 0));
+
+    for (Path segment : full) {
+      Files.delete(segment);
+    }
+    LogSummary stored = group.stored(follower, null);
+    assertThat(List.of(stored.term(), stored.index())).containsExactly(6L, 4L);
+  }
+
+  /** Taking an entry back closes its segment. */
+  @Test
   void confirmsNothingOfANewTermWhoseSegmentFindsNoRoom() throws IOException {
-    Threads.get(send(5, "first"));
+    Threads.get(send(5, "first", "second"));
     Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
     Files.createSymbolicLink(current.resolve("log_inprogress_3"), Path.of("/dev/full"));
 

@@ -8,6 +8,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,16 @@ public final class RatisPatchTest {
   @Test
   void testsRunOnThePatchedClasses() throws Exception {
     assertPatchedClassesLieBesideOurs(getClass().getClassLoader());
+  }
+
+  @Test
+  void aSenderNoticesASignalThatCameBeforeItsWait() throws InterruptedException {
+    StickySignal signal = new StickySignal("sender");
+    signal.signal();
+    signal.signal();
+
+    assertThat(signal.await(0, TimeUnit.SECONDS)).isTrue();
+    assertThat(signal.await(0, TimeUnit.SECONDS)).isFalse();
   }
 
   /** Loads classes as {@code java -jar} does: from the jar, and then from its manifest's path. */
