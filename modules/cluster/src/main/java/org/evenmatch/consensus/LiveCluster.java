@@ -40,6 +40,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration PROBE = Duration.ofSeconds(1);
   private static final Duration ROOM_CHECK = Duration.ofSeconds(10);
   private static final Duration DISK_WATCH = Duration.ofSeconds(1);
+  private static final int STALLED_LOOKS = 20;
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
   /** In a cluster with fewer, a node asks often whether it is ready. */
@@ -54,6 +55,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
   private final Abdication abdication = new Abdication();
+  private final LogStall logStall = new LogStall(STALLED_LOOKS);
   private volatile String lacks = "its services do not run yet";
   private volatile boolean closed;
 
@@ -75,7 +77,6 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     link = new LeaderClient(rpc, folder);
     heartbeatSender = new HeartbeatSender(link, folder, self, seeds, this::holdsLog);
     Checkpoints checkpoints = new Checkpoints(rpc, folder);
-    lifecycle = new LeaderLifecycle(rpc, folder, link, heartbeatSender, checkpoints, this::replica);
     RaftNodeManager.Setup setup =
         new RaftNodeManager.Setup(self.name(), self.address(), listen, credentials);
     raftNode =
@@ -85,6 +86,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
             bytes -> DiskSpace.of(folder.path()).takes(folder.path(), bytes),
             this::led,
             this::roleChanged);
+    // It serves calls at once, and those need the node.
+    lifecycle = new LeaderLifecycle(rpc, folder, link, heartbeatSender, checkpoints, this::replica);
     bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
@@ -231,7 +234,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   /** A leader that cannot write commits nothing, yet its heartbeats would prevent an election. */
   private void watchDisk() {
     RaftReplica replica = replica().orElse(null);
-    if (replica == null || folder.disk().fault() == null) {
+    if (replica == null || (folder.disk().fault() == null && !logStall.look(replica))) {
       abdication.reset();
     } else if (replica.division().getInfo().isLeader()) {
       replica.handOver(abdication.next(new Followers(replica)::caughtUp).orElse(null));

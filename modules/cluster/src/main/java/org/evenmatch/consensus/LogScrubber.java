@@ -28,6 +28,7 @@ final class LogScrubber {
 
   private final RaftReplica replica;
   private final Duration period;
+  private int failedSnapshots;
   private long checkedAt = System.nanoTime();
 
   /** What was applied at the last check. */
@@ -61,8 +62,31 @@ final class LogScrubber {
     try {
       replica.takeSnapshot();
     } catch (Failure e) {
-      LOG.warn("cannot write a snapshot: {}", e.getMessage());
+      LOG.debug("the log stays damaged: {}", e.getMessage());
     }
+    return giveWay();
+  }
+
+  /**
+   * Writes the snapshot that a new voter needs. A leader that fails twice in a row gives way, unless
+   * it lacks room, as the others then may too.
+   */
+  void takeSnapshot() {
+    try {
+      replica.takeSnapshot();
+      failedSnapshots = 0;
+    } catch (Failure e) {
+      if (e.kind() != Failure.Kind.DISK_FULL && ++failedSnapshots > 1) {
+        LOG.warn("the leader has no snapshot for a new voter, so it gives way");
+        giveWay();
+      }
+      // Each try encodes the whole state.
+      Threads.sleep(period);
+      throw e;
+    }
+  }
+
+  private boolean giveWay() {
     Optional<Voter> successor = LeadershipTransfer.anyOf(new Followers(replica).caughtUp());
     successor.ifPresent(replica::handOver);
     return successor.isPresent();

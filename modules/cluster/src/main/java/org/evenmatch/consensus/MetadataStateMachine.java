@@ -23,11 +23,14 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
+import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Threads;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state machine that Ratis drives: it applies entries, and writes and loads snapshots.
@@ -49,6 +52,8 @@ final class MetadataStateMachine extends BaseStateMachine {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataStateMachine.class);
+
   /** A start of the cluster applies the entries after the last snapshot again. */
   private static final Duration LONGEST_REPLAY = Duration.ofSeconds(3);
 
@@ -59,13 +64,14 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   private final AtomicLong nanosSinceSnapshot = new AtomicLong();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
-  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final SimpleStateMachineStorage snapshots = new SnapshotFolder();
   private final LockedState state = new LockedState();
   private final boolean founding;
   private final Runnable onRoleChange;
   private volatile Voters voters = Voters.NONE;
   private volatile boolean logFailed;
   private volatile @Nullable Draft draft;
+  private volatile @Nullable IOException snapshotFailure;
 
   MetadataStateMachine(boolean founding, Runnable onRoleChange) {
     this.founding = founding;
@@ -169,7 +175,28 @@ final class MetadataStateMachine extends BaseStateMachine {
    * another thread. A later call stores it.
    */
   @Override
-  public long takeSnapshot() throws IOException {
+  public long takeSnapshot() {
+    try {
+      snapshotFailure = null;
+      return storeSnapshot();
+    } catch (IOException e) {
+      // Ratis would leave the request for it, and all later ones, unanswered until its time-out.
+      LOG.warn("cannot write a snapshot: {}", e.toString());
+      snapshotFailure = e;
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+  }
+
+  /** Throws NOT_NOW, or DISK_FULL, if the last try at a snapshot has failed. */
+  void requireSnapshot() {
+    IOException e = snapshotFailure;
+    if (e != null) {
+      Failure.Kind kind = DiskSpace.ranOut(e) ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW;
+      throw new Failure(kind, "cannot write a snapshot: " + e, e);
+    }
+  }
+
+  private long storeSnapshot() throws IOException {
     Draft pending = draft;
     if (pending == null) {
       pending = beginSnapshot();
@@ -184,8 +211,8 @@ final class MetadataStateMachine extends BaseStateMachine {
     }
     TermIndex last = pending.last;
     Path file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-    StoredLog.save(file, new RaftSnapshot(pending.voters, pending.state.join())::writeTo);
-    FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
+    RaftSnapshot snapshot = new RaftSnapshot(pending.voters, pending.state.join());
+    FileInfo stored = new FileInfo(file, StoredLog.save(file, snapshot::writeTo));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
     return last.getIndex();
   }

@@ -254,6 +254,7 @@ final class RaftReplica {
   void takeSnapshot() {
     long applied = division.getInfo().getLastAppliedIndex();
     while (complete(requestSnapshot()).getLogIndex() < applied) {
+      stateMachine.requireSnapshot();
       stateMachine.awaitDraft();
     }
   }

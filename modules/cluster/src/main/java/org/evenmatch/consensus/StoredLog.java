@@ -1,9 +1,14 @@
 package org.evenmatch.consensus;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.Comparator;
+import java.util.List;
 import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -102,22 +107,39 @@ final class StoredLog {
     SyncedFiles.rename(partial, parent.resolve(name.folder()));
   }
 
-  /** Writes a snapshot, with the digest that Ratis needs to send it to a follower. */
-  static void save(Path file, SyncedFiles.Content snapshot) throws IOException {
-    SyncedFiles.write(file, snapshot);
-    MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+  /**
+   * Writes a snapshot, with the digest that Ratis needs to send it to a follower. It is read back,
+   * since the entries that it replaces are deleted next.
+   */
+  static MD5Hash save(Path file, SyncedFiles.Content snapshot) throws IOException {
+    MessageDigest digest = MD5FileUtil.newMD5();
+    SyncedFiles.write(file, out -> snapshot.writeTo(new DigestOutputStream(out, digest)));
+    MD5Hash written = MD5Hash.newInstance(digest.digest());
+    if (!written.equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
+      Files.delete(file);
+      throw new IOException(file + " does not read back as it was written");
+    }
+    MD5FileUtil.saveMD5File(file.toFile(), written);
+    return written;
   }
 
   static void delete(Path folder) throws IOException {
     FileUtils.deleteFully(folder);
   }
 
+  /** The newest comes first. */
+  static List<Path> snapshots(Path folder) throws IOException {
+    return FileLookups.names(folder).stream()
+        .filter(SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())
+        .map(folder::resolve)
+        .sorted(Comparator.comparing(StoredLog::position).reversed())
+        .toList();
+  }
+
   private void readSnapshot(Path folder) throws IOException {
     Path newest =
-        FileLookups.names(folder).stream()
-            .filter(SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())
-            .map(folder::resolve)
-            .max(Comparator.comparing(StoredLog::position))
+        snapshots(folder).stream()
+            .findFirst()
             .orElseThrow(() -> new CorruptedFileException(folder.toFile(), "it has no snapshot"));
     reading = newest;
     RaftSnapshot snapshot = RaftSnapshot.read(newest);

@@ -254,7 +254,7 @@ final class VoterReconciler {
     staleSince.clear();
     session.confirm();
     Ancestry committed = committed();
-    replica.takeSnapshot();
+    scrubber.takeSnapshot();
     newVoters.forEach(voter -> failedAt.put(voter.name(), System.nanoTime()));
     Set<Voter> started =
         Threads.askAll(

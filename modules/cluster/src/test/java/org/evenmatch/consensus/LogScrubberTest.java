@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Retry;
@@ -81,6 +84,50 @@ final class LogScrubberTest {
     ReplicaGroup.await(() -> follower.leadingTerm().isPresent());
     leader.close();
     assertThat(group.stored(leader, null).health()).isEqualTo(Health.WHOLE);
+  }
+
+  @Test
+  void aLeaderThatCannotWriteASnapshotSaysSoAtOnceAndThenGivesWay() throws IOException {
+    Path folder = leader.division().getRaftStorage().getStorageDir().getStateMachineDir().toPath();
+    LogSummary end = leader.summary();
+    Files.createDirectories(folder.resolve("partial-snapshot.%d_%d/x".formatted(end.term(), end.index())));
+
+    assertThatThrownBy(scrubber::takeSnapshot).hasMessageContaining("cannot write a snapshot");
+    assertThat(leader.leadingTerm()).isPresent();
+    ReplicaGroup.await(
+        () -> {
+          if (leader.leadingTerm().isPresent()) {
+            assertThatThrownBy(scrubber::takeSnapshot).isInstanceOf(Failure.class);
+          }
+          return follower.leadingTerm().isPresent();
+        });
+  }
+
+  @Test
+  void aDamagedDigestKeepsNoOldSnapshotsAndEntries() throws IOException {
+    Path folder = leader.division().getRaftStorage().getStorageDir().getStateMachineDir().toPath();
+    Files.writeString(folder.resolve("snapshot.1_1.md5"), "no digest");
+
+    // Ratis cleans up after it has answered, and before it applies the next entry.
+    for (int snapshot = 0; snapshot < 2; snapshot++) {
+      leader.takeSnapshot();
+      ReplicaGroup.write(leader, "after " + snapshot);
+    }
+
+    assertThat(folder.toFile().list()).hasSize(4).noneMatch(name -> name.matches("snapshot.1_1(.md5)?"));
+  }
+
+  @Test
+  void aSnapshotThatDoesNotReadBackIsNotKept(@TempDir Path dir) {
+    Path file = dir.resolve("snapshot.1_9");
+    SyncedFiles.Content spoiled =
+        out -> {
+          out.write(0);
+          Files.write(dir.resolve("partial-snapshot.1_9"), new byte[] {1});
+        };
+
+    assertThatThrownBy(() -> StoredLog.save(file, spoiled)).hasMessageContaining("read back");
+    assertThat(dir).isEmptyDirectory();
   }
 
   private void damage(String name, boolean lost) throws IOException {
