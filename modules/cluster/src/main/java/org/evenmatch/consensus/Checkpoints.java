@@ -93,6 +93,8 @@ final class Checkpoints {
   private static final String CALLER = "the calling node";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  final DropNotes drops;
+
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
@@ -110,6 +112,7 @@ final class Checkpoints {
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
     room = new ReservedFile(file);
+    drops = new DropNotes(rpc, folder);
     rpc.serveUpload(SAVE, this::keep);
     rpc.serve(READ, this::read);
   }
@@ -117,6 +120,7 @@ final class Checkpoints {
   /** Sets room aside for the next checkpoint, without which full disks could free no files. */
   void reserveRoom() {
     if (folder.stores() && folder.disk().fault() == null) {
+      drops.reserve();
       room.reserve();
     }
   }
@@ -157,8 +161,8 @@ final class Checkpoints {
               && holders.size() == order.stream().filter(Checkpoints::takes).count()
               && 2 * order.stream().filter(it -> it.voter() && it.up()).count()
                   > order.stream().filter(Peer::voter).count();
-      if ((sent.metFullDisk() || allHaveIt)
-          && term.read(state -> state.files().held().hasDropped())) {
+      if (term.read(state -> state.files().held().hasDropped())
+          && (allHaveIt || (sent.metFullDisk() && drops.save(term, generation, order.stream().filter(Checkpoints::takes).toList(), holders, policy)))) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");

@@ -2,10 +2,14 @@ package org.evenmatch.consensus;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.SyncedFiles;
 import org.slf4j.Logger;
@@ -31,11 +35,18 @@ final class ReservedFile {
   /** Replaces the file, whole or not at all. */
   synchronized void replace(InputStream content) throws IOException {
     long room = spare.toFile().length() + file.toFile().length();
+    CheckedInputStream given = new CheckedInputStream(content, new CRC32C());
     try (FileChannel out = SyncedFiles.openPrivate(spare)) {
-      out.truncate(content.transferTo(Channels.newOutputStream(out))).force(true);
+      out.truncate(given.transferTo(Channels.newOutputStream(out))).force(true);
+    }
+    try (CheckedInputStream stored = new CheckedInputStream(Files.newInputStream(spare), new CRC32C())) {
+      stored.transferTo(OutputStream.nullOutputStream());
+      if (stored.getChecksum().getValue() != given.getChecksum().getValue()) {
+        throw new IOException(spare + " does not read back as it was written");
+      }
     }
     SyncedFiles.rename(spare, file);
-    growTo(room - file.toFile().length());
+    grow(spare, room - file.toFile().length());
   }
 
   /** Brings the spare to its size, unless that would take the last room from the Raft log. */
@@ -43,11 +54,12 @@ final class ReservedFile {
     long size = LEAST_BYTES + 2 * file.toFile().length();
     if (spare.toFile().length() < size
         && DiskSpace.of(file.resolveSibling(".")).free() >= 4 * size) {
-      growTo(size);
+      grow(spare, size);
     }
   }
 
-  private void growTo(long size) {
+  /** Adds zeros to a file, as far as there is room. */
+  static void grow(Path spare, long size) {
     try (FileChannel out = SyncedFiles.openPrivate(spare)) {
       for (long at = out.size(); at < size; ) {
         at += out.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, size - at)), at);

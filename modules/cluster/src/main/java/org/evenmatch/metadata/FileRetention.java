@@ -62,8 +62,25 @@ public final class FileRetention {
     }
   }
 
+  /** The same, and notes the run's drop. */
+  void holdDropped(String run, List<FileRef> files) {
+    if (holdsDropped && !files.isEmpty()) {
+      startHolding();
+      held().noteDrop(run, null, false);
+    }
+    holdDropped(files);
+  }
+
+  /** Notes a data set's drop, which is about to take this position. */
+  public void noteDrop(String dataset, long position, boolean keepsOverrides) {
+    if (holdsDropped) {
+      startHolding();
+      held().noteDrop(dataset, position, keepsOverrides);
+    }
+  }
+
   /** The files that a data set has let go earlier now count as dropped too. */
-  public void noteDrop(String dataset) {
+  public void markDropped(String dataset) {
     if (holdsDropped) {
       held().markDropped(dataset);
     } else {

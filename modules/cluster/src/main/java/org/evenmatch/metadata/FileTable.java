@@ -214,6 +214,7 @@ public final class FileTable {
     List<FileRef> kept = keptBy(owner).stream().flatMap(name -> find(name).stream()).toList();
     release(owner);
     retention.holdDropped(
+        owner,
         kept.stream()
             .filter(it -> !lives(it.name()) || FileNames.owner(it.name()).equals(owner))
             .toList());
@@ -375,7 +376,10 @@ public final class FileTable {
     String keeper = FileReferences.asKeeper(name);
     if (!references.of(keeper).isEmpty()) {
       List<String> unkept = List.copyOf(references.replace(Map.of(keeper, List.of())));
-      holdDropped(unkept);
+      retention.startHolding();
+      held()
+          .hold(
+              held().holderOf(name), unkept.stream().flatMap(it -> find(it).stream()).toList());
       unkept.forEach(this::remove);
     }
   }

@@ -3,11 +3,13 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ public final class HeldFiles {
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private long freedEarly;
+
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final List<RecentDrop> drops = new ArrayList<>();
 
   /** Those of all releases. It is made when it is needed, as every audit asks. */
   private @Nullable Set<String> names;
@@ -80,7 +86,32 @@ public final class HeldFiles {
     }
   }
 
+  /** The data set or reference for which a file waits, or else {@link #DROPPED}. */
+  String holderOf(String list) {
+    Stream<Release> holding = names().contains(list) ? waiting.stream() : Stream.empty();
+    return holding
+        .filter(each -> Collections.binarySearch(each.names(), list) >= 0)
+        .map(Release::dataset)
+        .filter(holder -> !holder.equals(DROPPED))
+        .findFirst()
+        .orElse(DROPPED);
+  }
+
+  /** What was dropped since the last checkpoint. */
+  public List<RecentDrop> drops() {
+    return List.copyOf(drops);
+  }
+
+  /** Comes before the release of its files. See {@link RecentDrop} for the arguments. */
+  public void noteDrop(String name, @Nullable Long position, boolean keepsOverrides) {
+    if (position != null) {
+      drops.removeIf(earlier -> earlier.position() != null && earlier.name().equals(name));
+    }
+    drops.add(new RecentDrop(releases, name, position, keepsOverrides));
+  }
+
   public void freeUpTo(long release) {
+    drops.removeIf(drop -> drop.releases() < release);
     freeIf(each -> each.number() <= release);
     freedEarly = freedEarly <= release ? 0 : freedEarly;
   }

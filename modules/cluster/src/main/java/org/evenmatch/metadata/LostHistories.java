@@ -1,8 +1,12 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileNames;
 
@@ -43,6 +47,7 @@ public final class LostHistories {
   public record Discard() implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
+      state.members().lostHistories().dropped.clear();
       return state.members().lostHistories().cuts.removeIf(_ -> true);
     }
 
@@ -53,6 +58,11 @@ public final class LostHistories {
   }
 
   @JsonProperty private final List<Cut> cuts = new ArrayList<>();
+
+  /** The owners from before a cut whose files belong to what users have dropped since. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> dropped = new TreeSet<>();
 
   /** See {@link ClusterState#recoveryMayBeUndone}. */
   @JsonProperty boolean undoable;
@@ -65,6 +75,47 @@ public final class LostHistories {
   public boolean mayOwn(String name) {
     String owner = FileNames.owner(name);
     return cuts.stream().anyMatch(cut -> cut.follows(owner) && !cut.owners.isClosed(owner));
+  }
+
+  /**
+   * The same, or the histories share the file. What only a lost one has confirmed builds on those,
+   * so they outlast compactions and replacements, and go only with a user's drop.
+   */
+  public boolean mayNeed(String name) {
+    String owner = FileNames.owner(name);
+    return mayOwn(name) || (isOlder(owner) && !dropped.contains(owner));
+  }
+
+  private boolean isOlder(String owner) {
+    return cuts.stream().anyMatch(cut -> cut.follows(owner));
+  }
+
+  /** Comes before the drop of a job. Its pinned records stay. */
+  public void giveUpRun(ClusterState state, String id) {
+    giveUpRuns(state, run -> run.id().equals(id) || id.equals(run.parent()));
+  }
+
+  /** Comes before the drop of a data set, which takes the jobs of its order with it. */
+  public void giveUpDataset(ClusterState state, String dataset) {
+    if (!cuts.isEmpty()) {
+      giveUp(state.datasets().batches(dataset).all().stream().flatMap(BatchList.Entry::fileNames));
+      giveUp(state.datasets().renamings().fileNames(dataset));
+    }
+    RunTable runs = state.runs();
+    giveUpRuns(state, run -> run.dataset().equals(dataset) && runs.find(run.pin()).filter(Run::ofOrder).isPresent());
+  }
+
+  private void giveUpRuns(ClusterState state, Predicate<RunInfo> which) {
+    if (!cuts.isEmpty()) {
+      FileTable files = state.files();
+      for (RunInfo run : state.runs().all().stream().filter(which).toList()) {
+        giveUp(files.withListed(files.keptBy(run.id())).stream());
+      }
+    }
+  }
+
+  private void giveUp(Stream<String> names) {
+    names.map(FileNames::owner).filter(this::isOlder).forEach(dropped::add);
   }
 
   /** Whether the file's owner began after the last forced start, so that no other log knows it. */

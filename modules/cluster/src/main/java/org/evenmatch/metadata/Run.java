@@ -41,6 +41,16 @@ public final class Run {
     return info;
   }
 
+  /** How the request keys of the runs of a data set's orders begin. No user's looks like that. */
+  public static String orderPrefix(String dataset) {
+    return "follow " + dataset + " ";
+  }
+
+  /** Whether an order has started it. */
+  public boolean ofOrder() {
+    return requestKey.startsWith(orderPrefix(info.dataset()));
+  }
+
   /** Changes whenever accepted work is taken back. Work of another epoch is refused. */
   public int epoch() {
     return epoch;

@@ -3,18 +3,25 @@ package org.evenmatch.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.FakeCluster;
@@ -22,10 +29,15 @@ import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.NodeGate;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.run.DropRun;
 import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -150,6 +162,89 @@ final class CheckpointsTest {
   }
 
   @Test
+  void aRecoveryFromAnOlderLogRepeatsTheDropsOfFullDisks(@TempDir Path dir) throws IOException {
+    ClusterState old = dropOnFullDisks(dir);
+    save(1, "too few");
+    assertThat(holdsDropped()).isFalse();
+    // Only the leader had room for the checkpoint, and it is among the lost voters.
+    Files.delete(file(0));
+    List<DropNotes.Note> notes = nodes.get(3).drops.collect(List.of("n3:1", "n4:1"));
+
+    DropNotes.repeat(notes, 2, old);
+    assertThat(old.runs().all()).as("in a later generation").hasSize(2);
+    DropNotes.repeat(notes, 1, old);
+
+    assertThat(old.runs().all()).extracting(RunInfo::id).containsExactly("job-2");
+    assertThat(old.datasets().names()).isEmpty();
+    assertThat(old.files().locations().namesWhere(_ -> true))
+        .allMatch(name -> cluster.read(now -> now.files().find(name).isPresent()));
+  }
+
+  @Test
+  void aNoteSparesADataSetThatWasLoadedAgain(@TempDir Path dir) {
+    dropOnFullDisks(dir);
+    save(1, "too few");
+    ClusterState later = Wire.decode(cluster.read(Wire::encode), ClusterState.class);
+    CompactionFixture data = new CompactionFixture(dir, later, new MemoryFiles());
+    // The first repeats the key of the dropped load.
+    for (String value : List.of("first", "again")) {
+      data.load("s", true, List.of(new Row("a", value)));
+    }
+
+    DropNotes.repeat(nodes.get(3).drops.collect(List.of("n3:1")), 1, later);
+
+    assertThat(later.datasets().names()).containsExactly(CompactionFixture.DATASET);
+  }
+
+  @Test
+  void droppedFilesStayUntilTheDropIsNotedInRoomThatWasSetAside(@TempDir Path dir)
+      throws IOException {
+    dropOnFullDisks(dir);
+    List<Path> notes = new ArrayList<>();
+    for (int node = 1; node < 6; node++) {
+      notes.add(Files.createDirectory(file(node).resolveSibling("drops-1")));
+    }
+    save(1, "too few");
+    assertThat(holdsDropped()).isTrue();
+
+    Files.delete(notes.getLast());
+    nodes.getLast().reserveRoom();
+    Map<String, Object> room = Files.readAttributes(notes.getLast(), "size,fileKey");
+    save(1, "too few");
+    assertThat(holdsDropped()).isFalse();
+    assertThat(Files.readAttributes(notes.getLast(), "size,fileKey")).isEqualTo(room);
+    assertThatThrownBy(() -> nodes.getLast().drops.collect(List.of("n3:1", "n5:1")))
+        .hasMessageContaining("n3:1 may know of a drop");
+  }
+
+  /** Drops the first of two jobs and their data set. Returns the state before that. */
+  private ClusterState dropOnFullDisks(Path dir) {
+    byte[] old =
+        cluster.read(
+            state -> {
+              CompactionFixture data = new CompactionFixture(dir, state, new MemoryFiles());
+              data.load("s", true, List.of(new Row("a", "first")));
+              String job = data.commitJobWithFile();
+              data.commitJobWithFile();
+              byte[] before = Wire.encode(state);
+              new DropRun(job).apply(state);
+              new DropDatasetOnce(CompactionFixture.DATASET, "key").apply(state);
+              return before;
+            });
+    compact();
+    refuseCheckpoints(Failure.Kind.DISK_FULL);
+    return Wire.decode(old, ClusterState.class);
+  }
+
+  private boolean holdsDropped() {
+    return cluster.read(state -> state.files().held().hasDropped());
+  }
+
+  private void save(long generation, String refusal) {
+    assertThatThrownBy(() -> save(generation)).hasMessageContaining(refusal);
+  }
+
+  @Test
   void droppedFilesGoOnceEveryNodeThatIsLeftHasIt() {
     holdADroppedFile();
     compact();
@@ -166,7 +261,7 @@ final class CheckpointsTest {
     cluster.read(
         state -> {
           state.files().held().hold("gone", List.of(new FileRef("dropped", 1, List.of())));
-          state.files().retention().noteDrop("gone");
+          state.files().retention().markDropped("gone");
           return true;
         });
   }
@@ -189,10 +284,10 @@ final class CheckpointsTest {
   }
 
   private void refuseCheckpoints(Failure.Kind kind) {
-    for (Peer peer : peers.subList(1, 6)) {
-      network
-          .node(peer.member().address())
-          .serveUpload(
+    for (int i = 1; i < 6; i++) {
+      Rpc rpc = network.node("n" + i + ":1");
+      var _ = new DropNotes(rpc, folders.get(i));
+      rpc.serveUpload(
               Checkpoints.SAVE,
               (_, _) -> {
                 throw new Failure(kind, "no");
@@ -290,6 +385,24 @@ final class CheckpointsTest {
 
     assertThat(Files.getAttribute(file(3), "fileKey")).isEqualTo(blocks);
     assertThat(Files.size(file(3)) + Files.size(spare)).isEqualTo(room);
+  }
+
+  @Test
+  void oneThatDoesNotReadBackReplacesNoOther(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("file"), "older");
+    InputStream spoiling =
+        new ProxyInputStream(new ByteArrayInputStream(new byte[100])) {
+          @Override
+          protected void afterRead(int count) throws IOException {
+            if (count < 0) {
+              Files.write(dir.resolve("spare-file"), new byte[] {1}, StandardOpenOption.WRITE);
+            }
+          }
+        };
+
+    assertThatThrownBy(() -> new ReservedFile(file).replace(spoiling))
+        .hasMessageContaining("read back");
+    assertThat(file).hasContent("older");
   }
 
   @Test

@@ -46,9 +46,18 @@ final class LogSearchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, false, 0", "5, true, 1", "4, false, 1", "0, false, 1"})
+  @CsvSource({
+    "5, false, , 0",
+    "5, false, other:1, 0",
+    "5, true, , 1",
+    "4, false, other:1, 1",
+    "4, false, old:1, 0",
+    "4, true, old:1, 1",
+    "4, false, , 0",
+    "0, false, , 1"
+  })
   void anotherReleaseCountsUnlessItMayBeTheOriginalOfARestoredLog(
-      long restored, boolean seed, int counted, @TempDir Path dir) {
+      long restored, boolean seed, String former, int counted, @TempDir Path dir) {
     try (DataFolder folder = DataFolder.open(dir)) {
       folder.adopt(Hello.of("c"), "the test");
       new LogSearch(
@@ -85,6 +94,7 @@ final class LogSearchTest {
               "v:1",
               seed ? List.of("old:1") : List.of());
 
+      search.noteFormer(former == null ? null : List.of(former));
       LogSearch.Found found = search.find(List.of("old:1"), true);
 
       assertThat(found.otherReleases()).hasSize(counted);

@@ -86,6 +86,16 @@ public final class CompactionFixture {
     new CommitRun(job, 0, Map.of(), List.of(), List.of(), new byte[0], NONE, 0).apply(state);
   }
 
+  /** Commits a job whose result is the file {@code ID.result}, and returns its id. */
+  public String commitJobWithFile() {
+    String job = startJob();
+    FileRef any = state.files().locations().all().iterator().next();
+    FileRef result = new FileRef(job + ".result", 1, any.holders());
+    new CommitRun(job, 0, Map.of(), List.of(result), List.of(result.name()), new byte[0], NONE, 0)
+        .apply(state);
+    return job;
+  }
+
   Compaction plan() {
     return CompactionPlanner.plan(Compactions.candidates(state, DATASET), file -> file);
   }
@@ -94,7 +104,7 @@ public final class CompactionFixture {
   boolean startCompaction() {
     Compaction plan = plan();
     return plan.hasWork()
-        && new StartCompaction(Compactions.started(state) + 1, DATASET, plan.encode(), 0)
+        && new StartCompaction(Compactions.finished(state) + 1, DATASET, plan.encode(), 0)
             .apply(state);
   }
 

@@ -324,21 +324,9 @@ final class ForcedStartTest {
   void nothingGoesWhenTheLastJobOfADroppedDataSetIsDropped(@TempDir Path dir) {
     CompactionFixture cluster = new CompactionFixture(dir);
     cluster.load("s", true, List.of(new Row("a", "first")));
-    String job = cluster.startJob();
-    FileRef any = cluster.state.files().locations().all().iterator().next();
-    FileRef result = new FileRef(job + ".result", 1, any.holders());
-    new CommitRun(
-            job,
-            0,
-            Map.of(),
-            List.of(result),
-            List.of(result.name()),
-            new byte[0],
-            RunFigures.NONE,
-            0)
-        .apply(cluster.state);
+    String job = cluster.commitJobWithFile();
     FindFiles listed = new FindFiles(cluster.state.files().locations().namesWhere(_ -> true));
-    assertThat(listed.names()).contains(result.name());
+    assertThat(listed.names()).contains(job + ".result");
 
     new DropDatasetOnce(CompactionFixture.DATASET, "drop").apply(cluster.state);
     new DropRun(job).apply(cluster.state);

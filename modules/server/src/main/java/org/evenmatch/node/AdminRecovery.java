@@ -135,7 +135,7 @@ public final class AdminRecovery {
       admin.metadata().submit(new LostHistories.Discard());
     } else if (!report.meant().equals(before)) {
       notes.accept(
-          "Files that only the missing voters may know of stay on the disks until `evenmatch cluster recover --discard`.");
+          "Files that the missing voters may list stay on the disks until you drop them, or run `evenmatch cluster recover --discard`.");
     }
   }
 

@@ -42,7 +42,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   @Option(
       names = "--discard",
       description =
-          "Take in nodes that were away, and free the files of what only they have confirmed.")
+          "Take in nodes that were away, and free the files that only their history needs.")
   private boolean discard;
 
   @Override

@@ -37,13 +37,15 @@ public record DropDatasetOnce(String dataset, String key, @Nullable String keptB
   /** Removes the batches up to a number. Jobs keep the snapshots that they pinned. */
   public static void drop(
       String dataset, long lastBatch, boolean keepsOverrides, ClusterState state) {
+    state.members().lostHistories().giveUpDataset(state, dataset);
+    state.files().retention().noteDrop(dataset, state.datasets().sequence() + 1, keepsOverrides);
     OwnJobs.endOrderAndJobs(state, dataset);
     state.datasets().drop(dataset, lastBatch);
     KeepOldIds.forgetUnneeded(state, dataset);
     if (!keepsOverrides) {
       state.datasets().dropOverrides(dataset);
     }
-    state.files().retention().noteDrop(dataset);
+    state.files().retention().markDropped(dataset);
     state.datasets().releaseUnneeded(state.files());
     state.keepRecovery();
   }

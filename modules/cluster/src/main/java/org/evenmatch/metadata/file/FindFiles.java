@@ -52,7 +52,7 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
         garbage,
         settled && !state.recoveryMayBeUndone(),
         names.stream()
-            .filter(name -> files.retention().awaitsCheckpoint(name) || lost.mayOwn(name))
+            .filter(name -> files.retention().awaitsCheckpoint(name) || lost.mayNeed(name))
             .toList(),
         garbage.stream().filter(spent).toList());
   }

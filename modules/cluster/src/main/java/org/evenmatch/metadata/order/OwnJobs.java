@@ -41,7 +41,7 @@ public final class OwnJobs {
   }
 
   public static boolean isOwn(Run job) {
-    return job.requestKey.startsWith(prefix(job.info.dataset()));
+    return job.ofOrder();
   }
 
   /** Those of one {@code follow} that are not dropped, oldest first. */
@@ -94,6 +94,6 @@ public final class OwnJobs {
   }
 
   private static String prefix(String dataset) {
-    return "follow " + dataset + " ";
+    return Run.orderPrefix(dataset);
   }
 }

@@ -26,6 +26,9 @@ public record DropRun(String id) implements Command<Boolean> {
     if (run.get().info.kind().equals(Compactions.JOB)) {
       state.runs().recoveredAt = null;
       state.keepRecovery();
+      if (!run.get().ofOrder()) {
+        state.members().lostHistories().giveUpRun(state, id);
+      }
     }
     state.runs().unlist(id);
     removeUnread(state);
