@@ -162,7 +162,14 @@ final class Checkpoints {
               && 2 * order.stream().filter(it -> it.voter() && it.up()).count()
                   > order.stream().filter(Peer::voter).count();
       if (term.read(state -> state.files().held().hasDropped())
-          && (allHaveIt || (sent.metFullDisk() && drops.save(term, generation, order.stream().filter(Checkpoints::takes).toList(), holders, policy)))) {
+          && (allHaveIt
+              || (sent.metFullDisk()
+                  && drops.save(
+                      term,
+                      generation,
+                      order.stream().filter(Checkpoints::takes).toList(),
+                      holders,
+                      policy)))) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");

@@ -107,7 +107,8 @@ final class DropNotes {
     Set<String> holders = new HashSet<>(informed);
     Threads.askAll(
             takers.stream().map(Peer::member).toList(),
-            node -> rpc.call(node.address(), SAVE, new Save(folder.hello(), node.id(), note), TIMEOUT))
+            node ->
+                rpc.call(node.address(), SAVE, new Save(folder.hello(), node.id(), note), TIMEOUT))
         .forEach(
             (node, kept) -> {
               if (kept) {

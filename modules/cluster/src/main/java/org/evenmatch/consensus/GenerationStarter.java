@@ -27,7 +27,8 @@ record GenerationStarter(Rpc rpc, long generation) {
 
   /**
    * Two starts from one promise, as from folders that were put back, must not share a number. A
-   * clock that has passed the promise parts them. Chance must, after a forced start or a fast clock.
+   * clock that has passed the promise parts them. Chance must, after a forced start or a fast
+   * clock.
    */
   static long ballotAfter(long promised, long millis, RandomGenerator random) {
     long spread = promised - millis > CLOCK_SLACK_MILLIS ? Ancestry.FORCED_STEP : 1000;

@@ -68,8 +68,8 @@ final class LogScrubber {
   }
 
   /**
-   * Writes the snapshot that a new voter needs. A leader that fails twice in a row gives way, unless
-   * it lacks room, as the others then may too.
+   * Writes the snapshot that a new voter needs. A leader that fails twice in a row gives way,
+   * unless it lacks room, as the others then may too.
    */
   void takeSnapshot() {
     try {

@@ -3,8 +3,8 @@ package org.evenmatch.consensus;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
- * Notices a Raft log or snapshot whose writes hang while the rest of the disk works. Time is counted in looks,
- * so a pause of the process is no stall.
+ * Notices a Raft log or snapshot whose writes hang while the rest of the disk works. Time is
+ * counted in looks, so a pause of the process is no stall.
  */
 final class LogStall {
   private final long limit;

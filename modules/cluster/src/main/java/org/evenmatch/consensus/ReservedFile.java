@@ -39,7 +39,8 @@ final class ReservedFile {
     try (FileChannel out = SyncedFiles.openPrivate(spare)) {
       out.truncate(given.transferTo(Channels.newOutputStream(out))).force(true);
     }
-    try (CheckedInputStream stored = new CheckedInputStream(Files.newInputStream(spare), new CRC32C())) {
+    try (CheckedInputStream stored =
+        new CheckedInputStream(Files.newInputStream(spare), new CRC32C())) {
       stored.transferTo(OutputStream.nullOutputStream());
       if (stored.getChecksum().getValue() != given.getChecksum().getValue()) {
         throw new IOException(spare + " does not read back as it was written");

@@ -84,7 +84,8 @@ public record FolderPlace(
       return;
     }
     if (folder.format() < SINCE) {
-      StateFile.write(file(folder), Wire.encode(new FolderPlace(ANYWHERE, List.of(), cluster, null)));
+      StateFile.write(
+          file(folder), Wire.encode(new FolderPlace(ANYWHERE, List.of(), cluster, null)));
     } else {
       Files.deleteIfExists(file(folder));
     }

@@ -25,8 +25,9 @@ public record DurabilityRule(int tolerate, Map<String, String> zones, boolean pr
   }
 
   /**
-   * Three zones ask for that, also if they are too uneven to keep their votes after the loss of one.
-   * Saves then wait while only one zone is up, until the operator names fewer zones or adds nodes.
+   * Three zones ask for that, also if they are too uneven to keep their votes after the loss of
+   * one. Saves then wait while only one zone is up, until the operator names fewer zones or adds
+   * nodes.
    */
   public static boolean needsTwoZones(int tolerate, Map<String, Integer> sizes) {
     return tolerate > 0 && sizes.size() >= 3;

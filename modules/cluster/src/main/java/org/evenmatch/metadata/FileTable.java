@@ -377,9 +377,7 @@ public final class FileTable {
     if (!references.of(keeper).isEmpty()) {
       List<String> unkept = List.copyOf(references.replace(Map.of(keeper, List.of())));
       retention.startHolding();
-      held()
-          .hold(
-              held().holderOf(name), unkept.stream().flatMap(it -> find(it).stream()).toList());
+      held().hold(held().holderOf(name), unkept.stream().flatMap(it -> find(it).stream()).toList());
       unkept.forEach(this::remove);
     }
   }

@@ -102,7 +102,10 @@ public final class LostHistories {
       giveUp(state.datasets().renamings().fileNames(dataset));
     }
     RunTable runs = state.runs();
-    giveUpRuns(state, run -> run.dataset().equals(dataset) && runs.find(run.pin()).filter(Run::ofOrder).isPresent());
+    giveUpRuns(
+        state,
+        run ->
+            run.dataset().equals(dataset) && runs.find(run.pin()).filter(Run::ofOrder).isPresent());
   }
 
   private void giveUpRuns(ClusterState state, Predicate<RunInfo> which) {

@@ -288,10 +288,10 @@ final class CheckpointsTest {
       Rpc rpc = network.node("n" + i + ":1");
       var _ = new DropNotes(rpc, folders.get(i));
       rpc.serveUpload(
-              Checkpoints.SAVE,
-              (_, _) -> {
-                throw new Failure(kind, "no");
-              });
+          Checkpoints.SAVE,
+          (_, _) -> {
+            throw new Failure(kind, "no");
+          });
     }
   }
 

@@ -115,12 +115,14 @@ final class FollowerTest extends LoneFollower {
   void followsNewTermsOnADiskThatHasNoBlockForANewSegment() throws IOException {
     Threads.get(send(5, List.of(entry("first").setTerm(4)), 0));
     Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
-    List<Path> full = List.of(current.resolve("log_inprogress_3"), current.resolve("log_inprogress_4"));
+    List<Path> full =
+        List.of(current.resolve("log_inprogress_3"), current.resolve("log_inprogress_4"));
     for (Path segment : full) {
       Files.createSymbolicLink(segment, Path.of("/dev/full"));
     }
 
-    Threads.get(send(6, List.of(entry("first").setTerm(4), entry("second").setTerm(5), entry("new")), 0));
+    Threads.get(
+        send(6, List.of(entry("first").setTerm(4), entry("second").setTerm(5), entry("new")), 0));
 
     for (Path segment : full) {
       Files.delete(segment);

@@ -90,7 +90,8 @@ final class LogScrubberTest {
   void aLeaderThatCannotWriteASnapshotSaysSoAtOnceAndThenGivesWay() throws IOException {
     Path folder = leader.division().getRaftStorage().getStorageDir().getStateMachineDir().toPath();
     LogSummary end = leader.summary();
-    Files.createDirectories(folder.resolve("partial-snapshot.%d_%d/x".formatted(end.term(), end.index())));
+    Files.createDirectories(
+        folder.resolve("partial-snapshot.%d_%d/x".formatted(end.term(), end.index())));
 
     assertThatThrownBy(scrubber::takeSnapshot).hasMessageContaining("cannot write a snapshot");
     assertThat(leader.leadingTerm()).isPresent();
@@ -114,7 +115,9 @@ final class LogScrubberTest {
       ReplicaGroup.write(leader, "after " + snapshot);
     }
 
-    assertThat(folder.toFile().list()).hasSize(4).noneMatch(name -> name.matches("snapshot.1_1(.md5)?"));
+    assertThat(folder.toFile().list())
+        .hasSize(4)
+        .noneMatch(name -> name.matches("snapshot.1_1(.md5)?"));
   }
 
   @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.file.FindFiles;
@@ -65,7 +65,9 @@ final class LostHistoriesTest {
     FileTable files = cluster.state.files();
     List<String> holders = files.holders(batches.names().getFirst());
     files.open("pages");
-    files.adopt("pages", List.of(new FileRef("pages.list", 1, holders), new FileRef("pages.a", 1, holders)));
+    files.adopt(
+        "pages",
+        List.of(new FileRef("pages.list", 1, holders), new FileRef("pages.a", 1, holders)));
     files.close("pages", List.of("pages.list", "pages.a"));
     files.list(Map.of("pages.list", List.of("pages.a")));
     files.replaceReferences(Map.of(Reference.pin("latest"), List.of("pages.list")));

@@ -14,7 +14,7 @@ import org.evenmatch.faults.FaultyFiles.Effect;
 /**
  * Episodes in which the calls on one kind of file go wrong, while the rest of the disk works. One
  * voter's reads are struck and another's writes, and one of the two leads. Each effect meets each
- * kind in turn, as faults that fall anywhere seldom meet a rare file.
+ * kind in turn and both ways round, as faults that fall anywhere seldom meet a rare file.
  */
 final class FileEpisodes {
   enum Target {
@@ -37,7 +37,7 @@ final class FileEpisodes {
     }
   }
 
-  private record Case(Target target, Effect effect) {}
+  private record Case(Target target, Effect effect, Call ofLeader) {}
 
   /** An episode waits so long for calls to strike. */
   private static final Duration AIM = Duration.ofSeconds(15);
@@ -59,7 +59,9 @@ final class FileEpisodes {
     random = new SplittableRandom(history.setup.seed());
     for (Target target : targets) {
       for (Effect effect : Effect.values()) {
-        cases.add(new Case(target, effect));
+        for (Call ofLeader : Call.values()) {
+          cases.add(new Case(target, effect, ofLeader));
+        }
       }
     }
     Collections.shuffle(cases, random);
@@ -78,7 +80,8 @@ final class FileEpisodes {
             testbed.machines.stream().filter(it -> it.votes && !it.equals(leader)).toList(),
             random);
     // In the order of the calls.
-    List<Machine> victims = random.nextBoolean() ? List.of(leader, voter) : List.of(voter, leader);
+    List<Machine> victims =
+        next.ofLeader == Call.READ ? List.of(leader, voter) : List.of(voter, leader);
     int oneIn = random.nextBoolean() ? 1 : 4;
     String what =
         "%s %s, one in %d, reads of %s and writes of %s"
@@ -118,7 +121,7 @@ final class FileEpisodes {
 
   private void repair(Case played, Machine writer, Machine restarted)
       throws IOException, InterruptedException {
-    if (played.equals(new Case(Target.STORE, Effect.FLIPPED))) {
+    if (played.target == Target.STORE && played.effect == Effect.FLIPPED) {
       // Scrubbing must find them.
       for (Path file : writer.files("store"::equals)) {
         writer.suspects.add(file.getFileName().toString());
