@@ -191,7 +191,7 @@ public final class FaultHarness implements Callable<Integer> {
     int exit = 1;
     try {
       if (!files.isEmpty()) {
-        testbed.preloadFaults(scratch);
+        testbed.preloadFaults(scratch, files.contains(FileEpisodes.Target.SCRATCH));
       }
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
@@ -259,7 +259,8 @@ public final class FaultHarness implements Callable<Integer> {
               : Optional.empty();
       var spot = new SpotMachines(testbed.get().computeNodes, history);
       Duration limit = Duration.ofSeconds(halfCutSeconds);
-      var fileEpisodes = new FileEpisodes(testbed.get(), workload, history, files, limit);
+      var spilling = new SpillingClient(commands, http, history, scratch);
+      var fileEpisodes = new FileEpisodes(testbed.get(), workload, spilling, history, files, limit);
       new Nemesis(testbed.get(), workload, reads, http, history, possible, limit)
           .run(
               History.now() + 1000L * seconds,
@@ -268,6 +269,7 @@ public final class FaultHarness implements Callable<Integer> {
               fileEpisodes,
               required,
               rolling);
+      fileEpisodes.finish();
       spot.finish();
     }
     History.say("the faults must stop now; reading everything again");

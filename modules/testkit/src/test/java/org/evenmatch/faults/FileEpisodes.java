@@ -8,8 +8,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.evenmatch.faults.FaultyFiles.Call;
 import org.evenmatch.faults.FaultyFiles.Effect;
+import org.evenmatch.faults.Violation.Rule;
 
 /**
  * Episodes in which the calls on one kind of file go wrong, while the rest of the disk works. One
@@ -44,6 +47,8 @@ final class FileEpisodes {
 
   private final Testbed testbed;
   private final Workload workload;
+  private final SpillingClient spilling;
+  private final List<Target> targets;
   private final History history;
   private final Duration limit;
   private final SplittableRandom random;
@@ -51,7 +56,9 @@ final class FileEpisodes {
 
   /** A new job must commit within {@code limit} while a fault lasts. */
   FileEpisodes(
-      Testbed testbed, Workload workload, History history, List<Target> targets, Duration limit) {
+      Testbed testbed, Workload workload, SpillingClient spilling, History history, List<Target> targets, Duration limit) throws IOException, InterruptedException {
+ this.spilling = spilling;
+ this.targets = targets;
     this.testbed = testbed;
     this.workload = workload;
     this.history = history;
@@ -65,6 +72,9 @@ final class FileEpisodes {
       }
     }
     Collections.shuffle(cases, random);
+    if (targets.contains(Target.SCRATCH)) {
+ spilling.loadWide();
+}
   }
 
   /** The episodes that play each case once. */
@@ -102,11 +112,17 @@ final class FileEpisodes {
       voter.kill();
       voter.start();
     }
+    FutureTask<Void> spills = new FutureTask<>(() -> spill(next.target, victims));
+    Thread.ofPlatform().daemon().start(spills);
     long aimed = start + AIM.toMillis() * (next.target.atStart ? 2 : 1);
     while (History.now() < aimed && !allStruck(victims)) {
       Thread.sleep(250);
     }
-    new Deadline(history, limit, what).await("a new job commits", workload.startJob()::isDone);
+    var deadline = new Deadline(history, limit, what);
+    deadline.await("a new job commits", workload.startJob()::isDone);
+    if (!spills.isDone()) {
+      deadline.await("the work that spills ends", spills::isDone);
+    }
     for (Call call : Call.values()) {
       Machine victim = victims.get(call.ordinal());
       victim.faultyFiles.end();
@@ -117,6 +133,34 @@ final class FileEpisodes {
     }
     repair(next, victims.getLast(), voter);
     History.say("repaired");
+    try {
+      spills.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** Notes each kind of file whose reads, or whose writes, were never struck. */
+  void finish() {
+    for (Target target : targets) {
+      for (Call call : Call.values()) {
+        String ending = "_" + label(target) + "_" + label(call);
+        if (history.faults.stream().noneMatch(it -> it.landed() && it.kind().endsWith(ending))) {
+          history.add(new Violation(Rule.FAULT_MISSED, "no fault *" + ending + " had its effect"));
+        }
+      }
+    }
+  }
+
+  private Void spill(Target target, List<Machine> victims) throws IOException {
+    if (target == Target.SCRATCH) {
+      spilling.matchWide();
+    } else if (target == Target.UPLOADS) {
+      for (Machine victim : victims) {
+        spilling.upload(victim);
+      }
+    }
+    return null;
   }
 
   private void repair(Case played, Machine writer, Machine restarted)

@@ -37,6 +37,7 @@ final class Machine {
   boolean votes;
 
   String zone = "";
+  String memory = "768m";
 
   /** The options that start the newer release, if it is to run that. */
   String newerRelease = "";
@@ -84,7 +85,7 @@ final class Machine {
             "--role=" + role,
             "--zone=" + zone,
             "--threads=1",
-            "--memory=768m"));
+            "--memory=" + memory));
   }
 
   synchronized void start() throws IOException {

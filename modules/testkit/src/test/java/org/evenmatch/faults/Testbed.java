@@ -82,11 +82,12 @@ final class Testbed {
     return Stream.concat(machines.stream(), computeNodes.stream()).toList();
   }
 
-  /** Lets {@link FileEpisodes} strike the storage nodes that start from now on. */
-  void preloadFaults(Path folder) throws IOException, InterruptedException {
+  /** Lets {@link FileEpisodes} strike the storage nodes that start from now on. Small ones spill. */
+  void preloadFaults(Path folder, boolean small) throws IOException, InterruptedException {
     Path library = FaultyFiles.build(commands.launcher.getParent().getParent(), folder);
     for (Machine machine : machines) {
       machine.faultyFiles = new FaultyFiles(library, folder.resolve(machine.name + ".rule"));
+      machine.memory = small ? "384m" : machine.memory;
     }
   }
 
