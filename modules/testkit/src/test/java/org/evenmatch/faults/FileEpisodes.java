@@ -56,9 +56,15 @@ final class FileEpisodes {
 
   /** A new job must commit within {@code limit} while a fault lasts. */
   FileEpisodes(
-      Testbed testbed, Workload workload, SpillingClient spilling, History history, List<Target> targets, Duration limit) throws IOException, InterruptedException {
- this.spilling = spilling;
- this.targets = targets;
+      Testbed testbed,
+      Workload workload,
+      SpillingClient spilling,
+      History history,
+      List<Target> targets,
+      Duration limit)
+      throws IOException, InterruptedException {
+    this.spilling = spilling;
+    this.targets = targets;
     this.testbed = testbed;
     this.workload = workload;
     this.history = history;
@@ -73,8 +79,8 @@ final class FileEpisodes {
     }
     Collections.shuffle(cases, random);
     if (targets.contains(Target.SCRATCH)) {
- spilling.loadWide();
-}
+      spilling.loadWide();
+    }
   }
 
   /** The episodes that play each case once. */

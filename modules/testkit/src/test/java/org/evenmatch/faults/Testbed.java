@@ -82,7 +82,9 @@ final class Testbed {
     return Stream.concat(machines.stream(), computeNodes.stream()).toList();
   }
 
-  /** Lets {@link FileEpisodes} strike the storage nodes that start from now on. Small ones spill. */
+  /**
+   * Lets {@link FileEpisodes} strike the storage nodes that start from now on. Small ones spill.
+   */
   void preloadFaults(Path folder, boolean small) throws IOException, InterruptedException {
     Path library = FaultyFiles.build(commands.launcher.getParent().getParent(), folder);
     for (Machine machine : machines) {
