@@ -14,7 +14,7 @@
 
 The inode alone would refuse every disk that is put back, which must rejoin by itself. The seeds alone would refuse an ordinary change of settings. A host's name changes with every container.
 
-**Still open.** A copy of a disk image keeps the inode, and a backup from before format 7 has no note. Both have the same bytes as an original whose seeds were changed.
+A backup from before format 7 has no note, and [needs the operator's word](old-folders-copy-acts-on-its-original.md).
 
 A test of the fix found that the folder left behind by `--moved` could take the membership back. The moved copy now draws a new node id, and so replaces it.
 

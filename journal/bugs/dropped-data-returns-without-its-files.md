@@ -17,4 +17,4 @@ A checkpoint or snapshot is now built from parts, and a node streams a checkpoin
 
 An independent test found that a drop freed nothing in a cluster with fewer live nodes than copies. The files now go once every live node has the checkpoint (`CheckpointsTest.droppedFilesGoOnceEveryNodeThatIsLeftHasIt`).
 
-**Still open.** If the state has outgrown the reserved room on disks without a free block, the checkpoint needs the room that only the drop can give. Waiting would leave the operator no way out, so dropped files then go first (`FreeDroppedFiles`), and the checkpoint stays due. `CheckpointsTest.anOlderLogFindsWhatWasDroppedOnFullDisks` shows that gap. Keeping the files [was tried](dropped-job-frees-nothing-on-full-disks.md) and left the disks full, and [no order of steps](full-disks-free-files-without-a-checkpoint.md) avoids the choice.
+On disks too full for the checkpoint, dropped files still went first. [A note of the drop](job-dropped-on-full-disks-returns.md) has closed that gap.

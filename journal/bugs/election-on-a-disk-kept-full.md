@@ -10,4 +10,4 @@
 
 **Cost.** One more patched class of Ratis.
 
-**Still open.** Each term begins a new segment, and a voter has one spare. A restarted voter needs a new log, with its folders. So a second election, or a restart, still waits for room (`FollowerTest.followsANewTermWithoutASpareSegment`).
+A second election still waited, until [a later fix](second-election-on-a-disk-kept-full.md).

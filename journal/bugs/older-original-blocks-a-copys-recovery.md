@@ -10,4 +10,6 @@
 
 **Tests.** `LogSearchTest.anotherReleaseCountsUnlessItMayBeTheOriginalOfARestoredLog` and `AdminClientTest.aRecoveryLeavesAnotherReleaseAtAMembersAddressToTheNodes`.
 
-**Cost.** In the first start after a restore, a restored node that is no seed and runs another release counts as silent. A later forced recovery of the copy is still refused while its log names an address of such an original.
+**Cost.** In the first start after a restore, a restored node that is no seed and runs another release counts as silent.
+
+**A later forced recovery** of the copy was still refused while its log named an address of such an original. The state lists the addresses from before the restore, and another release at one of those no longer counts. Only a replay shows that list, so the search before the replay leaves the verdict to the one after it. The first test has these cases too.

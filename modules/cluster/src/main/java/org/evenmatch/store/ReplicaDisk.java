@@ -103,7 +103,7 @@ final class ReplicaDisk {
         Files.delete(incoming.resolve(unfinished));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot use " + folder + " just now: " + e, e);
     }
   }
 

@@ -29,6 +29,16 @@ class ReplicaDiskTest {
   }
 
   @Test
+  void aDiskThatFailsAtTheStartMayWorkAtTheNext() {
+    ReplicaDisk.Sync full =
+        (_, _) -> {
+          throw new IOException("No space left on device");
+        };
+    assertThatThrownBy(() -> new ReplicaDisk(folder.resolve("new"), full))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+  }
+
+  @Test
   void everyRangeReadsBack() {
     Random random = new Random(1);
     for (int size : new int[] {0, 1, BLOCK_BYTES - 1, BLOCK_BYTES, 8 * BLOCK_BYTES + 1, 500_000}) {

@@ -220,7 +220,7 @@ final class MembershipIT {
       Path identity = Files.createDirectory(scratch.resolve("second")).resolve("identity");
       Files.writeString(identity, "format=1\nscoring=1\ncluster=abc\nnode=def\n");
       TestCluster.Result stranger =
-          commands.run("node", "--config=node.yaml", listen, "--data=second");
+          commands.run("node", "--config=node.yaml", listen, "--data=second", "--moved");
       assertThat(stranger.exit()).isEqualTo(2);
       assertThat(stranger.err()).contains("belongs to cluster");
     } finally {
