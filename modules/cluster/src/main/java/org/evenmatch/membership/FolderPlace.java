@@ -21,12 +21,13 @@ import org.slf4j.LoggerFactory;
  * second cluster, whose users would then act on the original. Only the operator knows which, as
  * nothing tells a disk image from its original.
  *
+ * @param zone null up to format 7
  * @param cluster the id that the folder had at that start
  * @param move the latest change of the node's id by a move
  */
 @JsonIgnoreProperties("lock") // Format 7 noted an inode.
 public record FolderPlace(
-    String address, List<String> seeds, @Nullable String cluster, @Nullable Move move) {
+    String address, List<String> seeds, @Nullable String zone, @Nullable String cluster, @Nullable Move move) {
   record Move(String from, String to) {}
 
   /** The first format that has the file. */
@@ -42,12 +43,12 @@ public record FolderPlace(
    *
    * @param moved the operator's word that the folder is to stay in its cluster
    */
-  public static void take(DataFolder folder, String address, List<String> seeds, boolean moved) {
+  public static void take(DataFolder folder, String address, List<String> seeds, String zone, boolean moved) {
     String cluster = folder.hello().cluster();
     Optional<FolderPlace> noted = read(folder);
     Optional<FolderPlace> last = noted.filter(it -> !it.address.equals(ANYWHERE));
     if (!moved && !cluster.isEmpty()) {
-      FolderPlace here = new FolderPlace(address, seeds, cluster, null);
+      FolderPlace here = new FolderPlace(address, seeds, zone, cluster, null);
       last.ifPresent(it -> here.requireSamePlace(it, folder));
       if (noted.isEmpty() && folder.format() < SINCE) {
         throw refusal(folder, "is from a release before 0.7.0, so it cannot tell if it is a copy");
@@ -62,7 +63,7 @@ public record FolderPlace(
       move = new Move(former, folder.nodeId());
     }
     folder.movedFrom(move == null ? "" : move.from);
-    FolderPlace now = new FolderPlace(address, seeds, cluster, move);
+    FolderPlace now = new FolderPlace(address, seeds, zone, cluster, move);
     if (!last.equals(Optional.of(now))) {
       folder.onceWritable(() -> now.save(folder));
     }
@@ -85,7 +86,7 @@ public record FolderPlace(
     }
     if (folder.format() < SINCE) {
       StateFile.write(
-          file(folder), Wire.encode(new FolderPlace(ANYWHERE, List.of(), cluster, null)));
+          file(folder), Wire.encode(new FolderPlace(ANYWHERE, List.of(), null, cluster, null)));
     } else {
       Files.deleteIfExists(file(folder));
     }
@@ -97,6 +98,12 @@ public record FolderPlace(
           folder,
           "last ran at %s with the seeds %s, and still belongs to that cluster"
               .formatted(last.address, String.join(",", last.seeds)));
+    }
+    // Nodes without a zone count as one more, so copies in this one's rack would pass for spread.
+    if ("".equals(zone) && last.zone != null && !last.zone.isEmpty()) {
+      throw Failure.badInput(
+          "%s last ran in the zone %s; give `--zone`, or start it once with `--moved` to have none"
+              .formatted(folder.path(), last.zone));
     }
   }
 

@@ -145,7 +145,7 @@ final class DataFolderTest {
     assertThatThrownBy(
             () -> {
               try (DataFolder folder = DataFolder.open(dir)) {
-                FolderPlace.take(folder, "a", List.of("a"), false);
+                FolderPlace.take(folder, "a", List.of("a"), "", false);
               }
             })
         .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW)

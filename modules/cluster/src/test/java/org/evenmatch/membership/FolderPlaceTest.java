@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FolderPlaceTest {
   @TempDir private Path dir;
+  private String zone = "";
 
   @BeforeEach
   void copyAFolderThatHasRun() throws IOException {
@@ -64,6 +65,19 @@ final class FolderPlaceTest {
       Files.write(place, damaged);
       assertThatCode(() -> start("original", "a", "a b c", false)).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aZoneIsNotLeftByAMissingOption() {
+    zone = "east";
+    start("original", "a", "a b c", false);
+    zone = "west";
+    start("original", "a", "a b c", false);
+    zone = "";
+    assertThatThrownBy(() -> start("original", "a", "a b c", false))
+        .hasMessageContainingAll("west", "--zone");
+    start("original", "a", "a b c", true);
+    assertThatCode(() -> start("original", "a", "a b c", false)).doesNotThrowAnyException();
   }
 
   @Test
@@ -128,7 +142,7 @@ final class FolderPlaceTest {
 
   private void start(String name, String address, String seeds, boolean moved) {
     try (DataFolder folder = DataFolder.open(dir.resolve(name))) {
-      FolderPlace.take(folder, address, List.of(seeds.split(" ")), moved);
+      FolderPlace.take(folder, address, List.of(seeds.split(" ")), zone, moved);
       if (folder.hello().cluster().isEmpty()) {
         folder.adopt(Hello.of("abc"), "a seed");
       }
@@ -143,7 +157,7 @@ final class FolderPlaceTest {
         Wire.encode(Map.of("address", "a:1", "seeds", List.of("a:1"), "cluster", "", "lock", "7"));
     Path place = Files.write(dir.resolve("place"), old);
     try (DataFolder folder = DataFolder.open(dir)) {
-      FolderPlace.take(folder, "a:1", List.of("a:1"), false);
+      FolderPlace.take(folder, "a:1", List.of("a:1"), "", false);
       assertThat(identity).content().startsWith("format=7");
       assertThat(place).hasBinaryContent(old);
 

@@ -62,7 +62,7 @@ public final class NodeProcess {
 
   /** Refuses a place or a role that the folder cannot take, before the cluster hears of it. */
   static Member member(NodeConfig config, DataFolder folder) {
-    FolderPlace.take(folder, config.advertise(), config.seeds(), config.moved());
+    FolderPlace.take(folder, config.advertise(), config.seeds(), config.zone(), config.moved());
     if (config.role() != null) {
       folder.assume(config.role());
     }

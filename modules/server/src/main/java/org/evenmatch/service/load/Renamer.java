@@ -139,8 +139,6 @@ final class Renamer {
 
   /**
    * What the log needs to confirm a batch with its renamings, or null if nothing is renamed.
-   *
-   * @param live makes sure that the copies of some files are on live nodes
    */
   @Nullable RenamingChange change(StagedBatch staged, @Nullable RenamedSource source) {
     if (source == null || source.steps().isEmpty()) {
