@@ -27,7 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 @JsonIgnoreProperties("lock") // Format 7 noted an inode.
 public record FolderPlace(
-    String address, List<String> seeds, @Nullable String zone, @Nullable String cluster, @Nullable Move move) {
+    String address,
+    List<String> seeds,
+    @Nullable String zone,
+    @Nullable String cluster,
+    @Nullable Move move) {
   record Move(String from, String to) {}
 
   /** The first format that has the file. */
@@ -43,7 +47,8 @@ public record FolderPlace(
    *
    * @param moved the operator's word that the folder is to stay in its cluster
    */
-  public static void take(DataFolder folder, String address, List<String> seeds, String zone, boolean moved) {
+  public static void take(
+      DataFolder folder, String address, List<String> seeds, String zone, boolean moved) {
     String cluster = folder.hello().cluster();
     Optional<FolderPlace> noted = read(folder);
     Optional<FolderPlace> last = noted.filter(it -> !it.address.equals(ANYWHERE));

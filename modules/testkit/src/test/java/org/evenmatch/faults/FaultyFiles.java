@@ -13,9 +13,15 @@ import java.util.Map;
 /** The rule by which {@code faulty-files.c} strikes one process's calls. It needs Linux and cc. */
 final class FaultyFiles {
   enum Effect {
-    FAILED,
-    STUCK,
-    FLIPPED
+    FAILED(1),
+    STUCK(2),
+    FLIPPED(3);
+
+    private final int code;
+
+    Effect(int code) {
+      this.code = code;
+    }
   }
 
   /** A sync counts as a write. */
@@ -49,10 +55,10 @@ final class FaultyFiles {
 
   /** Strikes one in so many calls on the files whose real path matches an extended glob. */
   void begin(Effect effect, Call call, String pattern, int oneIn, long seed) throws IOException {
-    ByteBuffer rule = numbers(0, 0, seed, call.ordinal(), oneIn);
+    ByteBuffer rule = numbers(0, 0, seed, call == Call.READ ? 0 : 1, oneIn);
     write(rule.put(pattern.getBytes(StandardCharsets.UTF_8)).put((byte) 0));
     // The effect comes last, as it puts the rule in force.
-    write(numbers(effect.ordinal() + 1));
+    write(numbers(effect.code));
   }
 
   /** How many calls the latest rule has struck. */

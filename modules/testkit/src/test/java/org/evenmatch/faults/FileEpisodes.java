@@ -95,10 +95,11 @@ final class FileEpisodes {
         Catalog.pick(
             testbed.machines.stream().filter(it -> it.votes && !it.equals(leader)).toList(),
             random);
-    // In the order of the calls.
+    // The reader, and the writer.
     List<Machine> victims =
         next.ofLeader == Call.READ ? List.of(leader, voter) : List.of(voter, leader);
-    int oneIn = random.nextBoolean() ? 1 : 4;
+    // The calls of a start are too few to let any pass.
+    int oneIn = random.nextBoolean() || next.target.atStart ? 1 : 4;
     String what =
         "%s %s, one in %d, reads of %s and writes of %s"
             .formatted(
@@ -110,7 +111,7 @@ final class FileEpisodes {
     History.say("FILES: " + what);
     long start = History.now();
     for (Call call : Call.values()) {
-      Machine victim = victims.get(call.ordinal());
+      Machine victim = call == Call.READ ? victims.getFirst() : victims.getLast();
       String pattern = victim.data.toRealPath() + "/" + next.target.pattern;
       victim.faultyFiles.begin(next.effect, call, pattern, oneIn, random.nextLong());
     }
@@ -130,7 +131,7 @@ final class FileEpisodes {
       deadline.await("the work that spills ends", spills::isDone);
     }
     for (Call call : Call.values()) {
-      Machine victim = victims.get(call.ordinal());
+      Machine victim = call == Call.READ ? victims.getFirst() : victims.getLast();
       victim.faultyFiles.end();
       String kind = String.join("_", label(next.effect), label(next.target), label(call));
       String name = Nemesis.name(victim, leader);

@@ -23,14 +23,6 @@ final class SpillingClient {
   private static final int WIDE_TWINS = 40_000;
   private static final int UPLOADED_TWINS = 2000;
 
-  /** Each key sends the texts through the shuffle once more. */
-  private static final String JOB =
-      """
-      dataset: %s
-      blocking: [[a], [b], [c]]
-      compare: [{field: text, levels: [{levenshtein: 1, weight: 1}], else: -1}]
-      """;
-
   private final Commands commands;
   private final Http http;
   private final History history;
@@ -72,7 +64,15 @@ final class SpillingClient {
   }
 
   private void match(String dataset, int twins) throws IOException {
-    Path file = Files.writeString(scratch.resolve(dataset + ".yaml"), JOB.formatted(dataset));
+    // Each key sends the texts through the shuffle once more.
+    String job =
+        """
+      dataset: %s
+      blocking: [[a], [b], [c]]
+      compare: [{field: text, levels: [{levenshtein: 1, weight: 1}], else: -1}]
+      """
+            .formatted(dataset);
+    Path file = Files.writeString(scratch.resolve(dataset + ".yaml"), job);
     Op run = commands.print(new Op(), List.of("run", file.toString(), "--full"), 0);
     if (!run.ok()) {
       history.add(new Violation(Rule.JOB_FAILED, run.toString()));
@@ -96,9 +96,10 @@ final class SpillingClient {
       byte[] text = new byte[500];
       for (int twin = 0; twin < twins; twin++) {
         random.nextBytes(text);
-        String rows = "%1$06dx,%1$d,%1$d,%1$d,%2$s\n%1$06dy,%1$d,%1$d,%1$d,%2$sz\n";
-        zip.write(
-            rows.formatted(twin, HexFormat.of().formatHex(text)).getBytes(StandardCharsets.UTF_8));
+        String rows =
+            "%1$06dx,%1$d,%1$d,%1$d,%2$s\n%1$06dy,%1$d,%1$d,%1$d,%2$sz\n"
+                .formatted(twin, HexFormat.of().formatHex(text));
+        zip.write(rows.getBytes(StandardCharsets.UTF_8));
       }
     }
     return bytes.toByteArray();

@@ -137,9 +137,7 @@ final class Renamer {
     return source;
   }
 
-  /**
-   * What the log needs to confirm a batch with its renamings, or null if nothing is renamed.
-   */
+  /** What the log needs to confirm a batch with its renamings, or null if nothing is renamed. */
   @Nullable RenamingChange change(StagedBatch staged, @Nullable RenamedSource source) {
     if (source == null || source.steps().isEmpty()) {
       return null;
