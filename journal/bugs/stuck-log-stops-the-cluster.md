@@ -8,6 +8,8 @@
 
 **Fix.** A leader also gives way if entries wait and none is synced and applied for 20 s (`LogStall`).
 
+[The disk's probe](sync-hangs-in-the-leaders-log.md) now waits for the log's syncs too. Only this watch sees a snapshot that hangs, and it costs the node no more than the lead.
+
 **Test.** `LogStallTest`, and the stuck writes of `bin/fault-test --files=log,snapshot`.
 
 **Cost.** A leader that takes 20 s over one entry causes an election.
