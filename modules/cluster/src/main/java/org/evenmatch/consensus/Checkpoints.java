@@ -99,6 +99,8 @@ final class Checkpoints {
   /** So many looks take a minute, which is also what a copy of a file gets. */
   private static final int LASTING = 7;
 
+  final DropNotes drops;
+
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
@@ -120,6 +122,7 @@ final class Checkpoints {
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
     room = new ReservedFile(file);
+    drops = new DropNotes(rpc, folder);
     rpc.serveUpload(SAVE, this::keepInTurn);
     rpc.serve(READ, this::read);
   }
@@ -130,6 +133,7 @@ final class Checkpoints {
    */
   void reserveRoom() {
     if (folder.stores() && folder.disk().fault() == null) {
+      drops.reserve();
       room.reserve();
       if (failedLooks.get() > 0) {
         lookAgain();
@@ -183,8 +187,15 @@ final class Checkpoints {
               && holders.size() == order.stream().filter(Checkpoints::takes).count()
               && 2 * order.stream().filter(it -> it.voter() && it.up()).count()
                   > order.stream().filter(Peer::voter).count();
-      if ((sent.metFullDisk() || allHaveIt)
-          && term.read(state -> state.files().held().hasDropped())) {
+      if (term.read(state -> state.files().held().hasDropped())
+          && (allHaveIt
+              || (sent.metFullDisk()
+                  && drops.save(
+                      term,
+                      generation,
+                      order.stream().filter(Checkpoints::takes).toList(),
+                      holders,
+                      policy)))) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
