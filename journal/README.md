@@ -288,6 +288,7 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | --- | --- | --- |
 | [simulation](simulation.md) | A simulation of the real state machine, scheduler and healing plan | |
 | [fault-harness](fault-harness.md) | Checking the promises from outside, and what that found | In part: [patching-ratis](patching-ratis.md) replaces its guard around Ratis |
+| [faults-on-files](faults-on-files.md) | Failed, stuck and flipped reads and writes, aimed at each kind of file | |
 | [pushing-the-day](pushing-the-day.md) | Rounds, small loads and look-ups far past the day's load, on one machine | |
 | [at-the-manuals-limits](at-the-manuals-limits.md) | The limits of the manual from below and above, and the largest tables of ids | |
 | [the-record-of-0.8](the-record-of-0.8.md) | What the manual promises, how the harness checks each promise, and its runs on this release | |

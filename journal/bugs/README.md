@@ -59,6 +59,8 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | A count of copies does not say that a file is durable. | `DurabilityRule` |
 | Check every byte that comes back from a temporary file, and never blame the input for the disk. | `TemporaryFile`, `CheckedTable`, `Blame` |
 | Report and count a backup only if it is final and would restore. | `BackupWriter`, `BackupPruner` |
+| Read back what replaces the only other record of a state. | `StoredLog`, `ReservedFile` |
+| A probe of one file says nothing about another. Watch the work itself. | `LogStall` |
 
 ## [Memory](lessons/memory.md), [shared nodes](lessons/requests-on-a-shared-node.md) and [commands](lessons/clients.md)
 

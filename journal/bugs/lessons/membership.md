@@ -94,4 +94,5 @@ Entries:
 [p521-certificates-stop-the-cluster](../p521-certificates-stop-the-cluster.md),
 [background-loop-ends-for-good](../background-loop-ends-for-good.md),
 [blocked-log-hangs-every-job](../blocked-log-hangs-every-job.md),
-[transport-repeats-any-call](../transport-repeats-any-call.md).
+[transport-repeats-any-call](../transport-repeats-any-call.md),
+[entry-waits-for-a-heartbeat](../entry-waits-for-a-heartbeat.md).

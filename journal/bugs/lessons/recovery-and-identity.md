@@ -68,4 +68,8 @@ Entries:
 [recover-fails-in-the-charts-pod](../recover-fails-in-the-charts-pod.md),
 [forced-recovery-refused-at-an-old-address](../forced-recovery-refused-at-an-old-address.md),
 [unreadable-best-log-stops-the-restart](../unreadable-best-log-stops-the-restart.md),
-[older-original-blocks-a-copys-recovery](../older-original-blocks-a-copys-recovery.md).
+[older-original-blocks-a-copys-recovery](../older-original-blocks-a-copys-recovery.md),
+[compaction-deletes-what-a-lost-history-lists](../compaction-deletes-what-a-lost-history-lists.md),
+[old-folders-copy-acts-on-its-original](../old-folders-copy-acts-on-its-original.md),
+[restarts-share-a-ballot](../restarts-share-a-ballot.md),
+[restart-without-a-zone-adds-one](../restart-without-a-zone-adds-one.md).

@@ -51,4 +51,10 @@ Entries:
 [removed-scratch-counts-as-a-full-disk](../removed-scratch-counts-as-a-full-disk.md),
 [stuck-read-hangs-an-export](../stuck-read-hangs-an-export.md),
 [sync-hangs-in-the-leaders-log](../sync-hangs-in-the-leaders-log.md),
-[unreadable-checkpoint-is-never-replaced](../unreadable-checkpoint-is-never-replaced.md).
+[unreadable-checkpoint-is-never-replaced](../unreadable-checkpoint-is-never-replaced.md),
+[job-dropped-on-full-disks-returns](../job-dropped-on-full-disks-returns.md),
+[second-election-on-a-disk-kept-full](../second-election-on-a-disk-kept-full.md),
+[uneven-zones-confirm-within-one](../uneven-zones-confirm-within-one.md),
+[failed-snapshot-keeps-voters-out](../failed-snapshot-keeps-voters-out.md),
+[stuck-log-stops-the-cluster](../stuck-log-stops-the-cluster.md),
+[two-slips-at-a-nodes-start](../two-slips-at-a-nodes-start.md).
