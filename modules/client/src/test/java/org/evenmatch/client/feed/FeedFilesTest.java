@@ -38,7 +38,7 @@ class FeedFilesTest {
 
   @Test
   void notesAreLeftOutAsInALoad() throws IOException {
-    put(Kind.CHANGES, "Made by the library.\n", "README", "about.md");
+    put(Kind.CHANGES, "Made by the library.\n", "README", "README.md");
     assertThat(due()).isEmpty();
     put(Kind.CHANGES, "id\n1\n", "_NEW");
     assertThatThrownBy(this::due).hasMessageContainingAll("_NEW", "seems to hold records");

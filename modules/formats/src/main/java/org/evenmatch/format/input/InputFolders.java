@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 
 /** Finds the files of records in a folder, on disk or in an archive. */
@@ -89,8 +88,7 @@ public final class InputFolders {
   private static List<Path> recordFiles(Path folder, List<Path> entries) {
     return entries.stream()
         .filter(file -> !Files.isDirectory(file))
-        .filter(
-            file -> isNamedLikeRecords(folder, file) && !Uncheck.apply(InputFolders::isNote, file))
+        .filter(file -> isNamedLikeRecords(folder, file))
         .toList();
   }
 
@@ -139,11 +137,8 @@ public final class InputFolders {
    * named like a note but has records.
    */
   public static boolean holdsRecords(Path folder, Path file) throws IOException {
-    if (!isNamedLikeRecords(folder, file)) {
-      requireNoRecords(folder, file);
-      return false;
-    }
-    return !isNote(file);
+    requireNoRecords(folder, file);
+    return isNamedLikeRecords(folder, file);
   }
 
   private static boolean isNamedLikeRecords(Path folder, Path file) {
@@ -153,17 +148,10 @@ public final class InputFolders {
 
   private static void requireNoRecords(Path folder, Path file) throws IOException {
     String name = folder.relativize(file).toString();
-    if (!SideFiles.isKnown(name) && SideFiles.isNamedLikeNote(name)) {
-      var _ = isNote(file);
-    }
-  }
-
-  private static boolean isNote(Path file) throws IOException {
-    if (!SideFiles.mayBeNote(file.toString()) || !Files.isRegularFile(file)) {
-      return false;
-    }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      return SideFiles.isNote(file.toString(), UnpackedInput.head(in));
+    if (!SideFiles.isKnown(name) && SideFiles.isNamedLikeNote(name) && Files.isRegularFile(file)) {
+      try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+        var _ = SideFiles.isNote(file.toString(), UnpackedInput.head(in));
+      }
     }
   }
 }

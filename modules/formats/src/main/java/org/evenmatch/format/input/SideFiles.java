@@ -1,6 +1,7 @@
 package org.evenmatch.format.input;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -23,29 +24,26 @@ final class SideFiles {
   private static final Pattern MARKERS = Pattern.compile("_[A-Z_]+");
   private static final Pattern NOTES =
       Pattern.compile(
-          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|(?-i:[A-Z_-]+)\\.md");
-
-  /** How Markdown starts: with its markup, or a sentence. */
-  private static final Pattern MARKDOWN =
-      Pattern.compile(
-          "(\u00EF\u00BB\u00BF)?\\s*+(#++ |(.++\\R)?[=-]{3}|[-*>] |\\*\\*\\S|\\[?!\\["
-              + "|[\\p{Alpha}\\x80-\\xFF]++(,? [\\p{Alpha}\\x80-\\xFF]++){2})");
+          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme.*|licen[cs]e|copying|change(log|s)|notice)\\.md");
 
   /** How a zip file, Parquet, JSON and each form of MARC start, and a table with a column id. */
   private static final Pattern RECORDS =
       Pattern.compile(
           "PK\\x03|PAR1|[\\[\\s]*+\\{\\s*+\"|[0-9 ]{5}[a-z]{2}.{3}22|=(LDR|000) "
               + "|(<[?!][^>]*+>\\s*+)*+<([\\w-]++:)?(collection|record|OAI-PMH|searchRetrieveResponse)[\\s>]"
-              + "|(?i:\"?id\"?\\R+.|(.*[,;\\t] ?)?\"?id\"?([,;\\t].*)?\\R+.*[,;\\t])");
+              + "|(?i:\"?id\"?\\R+.|(.*[,;\\t|] ?)?\"?id\"?( ?[,;\\t|].*)?\\R+.*[,;\\t|])");
 
   /** A line with a delimiter that no space follows, or a lone number or code. */
   private static final Pattern ROW = Pattern.compile(".*[^\\s-][,;\\t|][^\\s-].*|(?=.*[0-9])\\S+");
 
-  /** Markdown's rows and images, a link, a count such as "1,563 records", and a file's checksum. */
+  /** An image, a link, a count such as "1,563 records", and a file's checksum. */
   private static final Pattern NO_ROW =
       Pattern.compile(
-          "(\\||\\[?!\\[).*|https?://[^\\s,;|]++|[^,;\\t|]*\\b[0-9]{1,3}(,[0-9]{3})+ [^,;\\t|]*"
+          "\\[?!\\[.*|https?://[^\\s,;|]++|[^,;\\t|]*\\b[0-9]{1,3}(,[0-9]{3})+ [^,;\\t|]*"
               + "|\\p{XDigit}{32,}\\t[^\\s,;|]+\\.\\w++");
+
+  /** What follows the header of a table in Markdown. */
+  private static final Pattern TABLE_RULE = Pattern.compile("\\|[ :]*+-[-:| ]*+");
 
   private SideFiles() {}
 
@@ -55,11 +53,6 @@ final class SideFiles {
         || KNOWN.matcher(nameOf(relativePath)).matches();
   }
 
-  /** Whether {@link #isNote} could be true. */
-  static boolean mayBeNote(String path) {
-    return path.endsWith(".md") || isNamedLikeNote(path);
-  }
-
   static boolean isNamedLikeNote(String path) {
     return NOTES.matcher(nameOf(path)).matches() || MARKERS.matcher(nameOf(path)).matches();
   }
@@ -67,7 +60,7 @@ final class SideFiles {
   /** Whether a file is a note or a marker. Refuses one whose name says so, and its bytes not. */
   static boolean isNote(String path, String head) {
     if (!isNamedLikeNote(path)) {
-      return path.endsWith(".md") && MARKDOWN.matcher(head).lookingAt() && !hasRecords(path, head);
+      return false;
     }
     if (hasRecords(path, head)) {
       throw Failure.badInput(
@@ -86,12 +79,17 @@ final class SideFiles {
       return true;
     }
     List<String> lines = text.lines().filter(line -> !line.isBlank()).toList();
-    if (text.startsWith("<") || (lines.size() < 2 && head.length() < UnpackedInput.HEAD_BYTES)) {
+    if ((text.startsWith("<") && path.toLowerCase(Locale.ROOT).endsWith(".html"))
+        || (lines.size() < 2 && head.length() < UnpackedInput.HEAD_BYTES)) {
       return false;
     }
-    return MARKERS.matcher(nameOf(path)).matches()
-        ? !lines.isEmpty()
-        : 2 * lines.stream().filter(SideFiles::isRow).count() > lines.size();
+    if (MARKERS.matcher(nameOf(path)).matches()) {
+      return !lines.isEmpty();
+    }
+    boolean hasRule = lines.stream().anyMatch(TABLE_RULE.asMatchPredicate());
+    long rows =
+        lines.stream().filter(line -> isRow(line) && !(hasRule && line.startsWith("|"))).count();
+    return 2 * rows > lines.size();
   }
 
   private static boolean isRow(String line) {

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
@@ -51,10 +50,6 @@ final class ZipDirectory {
 
   private static final String PADDING = "\0 \t\r\n\u001A";
 
-  /** Web servers append one to some downloads. It holds nothing that a load could read. */
-  private static final Pattern WEB_PAGE =
-      Pattern.compile("(?i)\\s*+<(!doctype )?html[\\s>][\\s -\\xFF]*</html>");
-
   private static final long IN_EXTRA_FIELD = 0xFFFFFFFFL;
 
   private final TemporaryFile file;
@@ -89,9 +84,7 @@ final class ZipDirectory {
     at = start;
   }
 
-  /**
-   * The place of the last record, after which only its comment, a web page and padding may come.
-   */
+  /** The place of the last record, after which only its comment and padding may come. */
   private long findEnd() throws IOException {
     int length = (int) Math.min(file.size(), END_BYTES + 0xFFFF);
     long first = file.size() - length;
@@ -102,20 +95,12 @@ final class ZipDirectory {
     }
     for (int place = length - END_BYTES; place >= 0; place--) {
       int after = place + END_BYTES + tail.getChar(place + END_BYTES - 2);
-      if (tail.getInt(place) == END
-          && after <= length
-          && (after >= filled || isWebPage(tail, after, filled))) {
+      if (tail.getInt(place) == END && after <= length && after >= filled) {
         return first + place;
       }
     }
     throw new ZipException(
         "it does not end in a directory; if text or another file was appended, cut that off and load it apart");
-  }
-
-  private static boolean isWebPage(ByteBuffer tail, int from, int to) {
-    return WEB_PAGE
-        .matcher(StandardCharsets.ISO_8859_1.decode(tail.slice(from, to - from)))
-        .matches();
   }
 
   /** The next entry, or null after the last. */

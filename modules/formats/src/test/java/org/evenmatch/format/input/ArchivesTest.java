@@ -257,15 +257,17 @@ class ArchivesTest {
         "![Logo](a.png)\n",
         "**Export**\n",
         "- nightly\n",
-        "Données de la bibliothèque\n"
+        "Données de la bibliothèque\n",
+        "|id|title|\n|2|Emma|\n"
       })
-  void aNoteInMarkdownIsLeftOutUnderAnyName(String note, @TempDir Path folder) throws IOException {
-    String[] files = {"about.md", note.repeat(9000), "a.csv", "id\n1"};
-    assertThat(records("a.zip", zip(files))).containsExactly("1");
-    assertThat(records("a.tar", tar(files), "format", "csv")).containsExactly("1");
-    Files.writeString(folder.resolve("about.md"), note);
-    Path records = Files.writeString(folder.resolve("baltimore.md"), "00026nam a2200025 a 4500");
-    assertThat(InputFolders.files(folder)).containsExactly(records);
+  void markdownUnderAnotherNameIsNeverLeftOut(String text, @TempDir Path folder)
+      throws IOException {
+    for (String name : List.of("NY.md", "about.md", "changes-ny.md")) {
+      assertThatThrownBy(() -> records("a.zip", zip(name, text, "a.csv", "id\n1")))
+          .hasMessageContaining(name);
+      Path file = Files.writeString(folder.resolve(name), text);
+      assertThat(InputFolders.files(folder)).contains(file);
+    }
   }
 
   @ParameterizedTest
@@ -281,18 +283,23 @@ class ArchivesTest {
   }
 
   @Test
-  void onlyPaddingOrAWebPageMayFollowAZip() throws IOException {
+  void onlyPaddingMayFollowAZip() throws IOException {
     String page = "\n<html>\tDownload complete \u2713</html>\r\n";
     for (byte[] zip : List.of(zip("a.csv", "id\n1"), zip64("a.csv", "id\n1"))) {
       assertThat(records("a.zip", joined(zip, "\r\n \0\u001A".getBytes(UTF_8))))
           .containsExactly("1");
       byte[] bytes = page.getBytes(UTF_8);
-      assertThat(records("a.zip", joined(zip, bytes))).containsExactly("1");
       assertThatThrownBy(() -> records("a.zip", joined(zip, bytes, zip, bytes)))
           .hasMessageContaining("damaged");
       for (String text :
           List.of(
-              "id\n2\n", "{\"id\":2}", "\n<collection/>\r\n", page + "id\n2\n", "id\n2" + page)) {
+              "id\n2\n",
+              "{\"id\":2}",
+              "\n<collection/>\r\n",
+              page,
+              page + "id\n2\n" + page,
+              page + "id\n2\n",
+              "id\n2" + page)) {
         byte[] rest = text.getBytes(UTF_8);
         assertThatThrownBy(() -> records("a.zip", joined(zip, rest)))
             .hasMessageContainingAll("a.zip", "was appended");
@@ -418,7 +425,7 @@ class ArchivesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_NEW", "license", "README.txt", "BALTIMORE.md", "sub/copying"})
+  @ValueSource(strings = {"_NEW", "license", "README.txt", "NOTICE.md", "sub/copying"})
   void recordsUnderTheNameOfANoteAreRefused(String name, @TempDir Path folder) throws IOException {
     Files.writeString(folder.resolve("a.csv"), "id\n1\n");
     Files.createDirectory(folder.resolve("sub"));
@@ -428,6 +435,10 @@ class ArchivesTest {
             "id, title\nx, Emma\n",
             "Our new books\nnumber;title\n2;Emma\n3;Kim\n",
             "17\n18\n",
+            "|id|title|\n|2|Emma|\n",
+            "| id | title |\n|---|---|\n| 2 | Emma |\n",
+            "|number|title|\n|2|Emma|\n",
+            "<new>,title\n2,Emma\n",
             "{\"id\":2}",
             "00026nam a2200025 a 4500",
             "=LDR  00026nam",
@@ -460,7 +471,7 @@ class ArchivesTest {
         "# Books\n\n|column|meaning|\n|---|---|\n|id|Ours|\n|title|Whole|\n|year|First|\n";
     byte[] archive =
         zip(
-            "about.md", table,
+            "README.en.md", table,
             "README.md", "# Books\n\n[![DOI](https://a.example/1.svg)](b)\n![CC0](c0.svg)\n",
             "README.txt", "Monthly export\n1,563 changed records\n12,807 new records\n",
             "README", "Columns: title, id, year\nAsk us if one is missing.\n",
