@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -82,13 +81,31 @@ class TruncatedRecordsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a long list that a measure compares gives only its first keys",
-      failsAt = "pairs")
   void aListThatIsMeasuredGivesAllItsKeys() throws IOException {
     String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
     String rules = "blocking: [[a]], compare: [{field: a, levels: [{levenshtein: 1, weight: 1}]}]";
     assertThat(pairs(rules, numbers + row(2, 24_999))).as("pairs").isOne();
+  }
+
+  @Test
+  void lateKeysLeaveTheComparedValuesAsTheyAre() throws IOException {
+    List<String> values = new ArrayList<>(List.of('"' + "x".repeat(99_999) + '"'));
+    IntStream.range(0, 5).forEach(number -> values.add("\"late" + number + '"'));
+    String rows =
+        row(1, values)
+            + IntStream.range(0, 5)
+                .mapToObj(number -> row(2 + number, "\"late" + number + '"'))
+                .collect(Collectors.joining());
+    try (Engine engine =
+        Engine.open(new Engine.Settings(2, EngineResources.LEAST_MEMORY, folder))) {
+      load(engine, rows);
+      JobResult result =
+          engine.run(
+              "{dataset: d, oversized: truncate, fields: {k: {from: a, normalize: [{prefix: 5}]}}, blocking: [[k]],"
+                  + " compare: [{field: a, levels: [{first_words: true, weight: 9}, {jaro_winkler: 0.1, weight: 1}], else: -1}]}");
+      assertThat(result.report().pairs()).isEqualTo(5);
+      assertThat(result.countPairs(0)).isZero();
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +40,19 @@ final class ChunkFields {
   /** The rows that a {@code date} step has left without a value, in the nodes so far. */
   BitSet undated() {
     return undated;
+  }
+
+  /** The columns of each rule's nodes, with their {@link LateKeys}. */
+  Column[][] keyColumns(int[][] rules) {
+    Column[][] found = Arrays.stream(rules).map(this::columns).toArray(Column[][]::new);
+    LateKeys late = new LateKeys(graph, evaluator, chunk, check);
+    truncated.stream().forEach(row -> late.derive(row, rules));
+    for (int rule = 0; rule < rules.length; rule++) {
+      for (int i = 0; i < rules[rule].length; i++) {
+        found[rule][i] = late.complete(rules[rule][i], found[rule][i]);
+      }
+    }
+    return found;
   }
 
   Column[] columns(int[] wanted) {

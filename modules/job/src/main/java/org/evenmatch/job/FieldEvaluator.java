@@ -64,6 +64,11 @@ final class FieldEvaluator {
     return mergeIfItPays(node, result);
   }
 
+  /** The bytes of a row's values that a loaded node keeps. */
+  long mostRowBytes(int node) {
+    return keyLists.get(node) ? Long.MAX_VALUE : MOST_LOADED_BYTES;
+  }
+
   private DictionaryColumn mergeIfItPays(int node, DictionaryColumn column) {
     int lists = column.lists().rows();
     if (lists < FEWEST_LISTS || dependents[node] <= SEARCH_STEPS || pauses[node]-- > 0) {

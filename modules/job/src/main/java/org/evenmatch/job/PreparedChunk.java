@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.record.Column;
@@ -99,10 +98,7 @@ public final class PreparedChunk {
     if (keyMaker == null) {
       keyMaker =
           new KeyMaker(
-              preparer.job(),
-              ids,
-              Arrays.stream(preparer.ruleNodes()).map(fields::columns).toArray(Column[][]::new),
-              fields.truncated());
+              preparer.job(), ids, fields.keyColumns(preparer.ruleNodes()), fields.truncated());
     }
     return keyMaker;
   }

@@ -35,7 +35,7 @@ public record Revisions(SortedMap<String, Integer> byName) {
   /** Every function that has changed since its {@link #FIRST} revision. */
   private static final Map<String, Integer> RAISED =
       Map.ofEntries(
-          // A list of identifiers is read whole.
+          // A long list gives all its keys, and one of identifiers is compared whole.
           Map.entry(TRUNCATE, 2),
           // Ignores white space around a number.
           Map.entry("within", 2),

@@ -59,13 +59,23 @@ final class KeyPrefixes {
     int bytes = 0;
     for (int field : begun[keys.rules()[key]]) {
       if (field >= 0) {
-        if (fields[field].count(row) != 1) {
+        if (fields[field].count(row) != 1 || !begins(fields[field], row, field)) {
           return 0;
         }
         bytes += lengths[field];
       }
     }
     return bytes;
+  }
+
+  /** A truncated field lacks the values of its late keys. */
+  private boolean begins(Column column, int row, int field) {
+    int value = column.rowStarts()[row];
+    int start = column.start(value);
+    int length = lengths[field];
+    return column.length(value) >= length
+        && Arrays.equals(
+            column.bytes(), start, start + length, text, starts[field], starts[field] + length);
   }
 
   byte[] text() {

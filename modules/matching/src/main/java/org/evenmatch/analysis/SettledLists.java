@@ -41,8 +41,12 @@ final class SettledLists {
     int[] ofRule = settled[prepared.keys().rules()[key]];
     for (int part = 0; part < ofRule.length && fields.length > 0; part++) {
       if (ofRule[part] >= 0 && fields[ofRule[part]].count(row) > 1) {
-        out.writeVar(ofRule[part] + 1L);
-        out.writeVar(prepared.keyElement(row, key, part));
+        int element = prepared.keyElement(row, key, part);
+        // A truncated list lacks the values of its late keys.
+        if (element < fields[ofRule[part]].count(row)) {
+          out.writeVar(ofRule[part] + 1L);
+          out.writeVar(element);
+        }
       }
     }
     out.writeVar(0);
