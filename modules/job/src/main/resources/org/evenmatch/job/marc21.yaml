@@ -10,8 +10,9 @@ dataset: DATASET
 # Records loaded before Evenmatch 0.7 lack some of these fields. Load them again for better matches.
 optional: [computer_medium, disc_format, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
 
-# One library's freak record must not fail everyone's job. A record keeps only the first 100,000 bytes
-# of a field other than an identifier, 1,000 values of a join and 111,111 keys of a rule. A warning counts such records.
+# One library's freak record must not fail everyone's job. Only the first 100,000 bytes of a field are
+# compared, unless it has identifiers. A record keeps 1,000 values of a join and 111,111 keys of a rule.
+# A warning counts such records.
 oversized: truncate
 
 fields:
@@ -187,7 +188,10 @@ fields:
   medium:        {join: [issued_as, always_1, format_or_1, disc_or_1, kind_or_1]}
 
   type:          {from: type, normalize: [{default: 1}]}
-  long_type:     {join: [long_title, type]}
+  # A long title that two full records give to other numbers of a series is no evidence. Cards often misnumber.
+  full_number:   {join: [full, series_number]}
+  sure_number:   {from: [long_title, full_number], normalize: [together]}
+  long_type:     {join: [long_title, type, sure_number]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # MARC's retired codes stand for their successors. "Several languages" and "no text" name none.
@@ -333,7 +337,7 @@ compare:
       - {field: copy, exact: true, weight: 50}
       - {field: oclc, exact: true, weight: 42}                # merges retire numbers, so different ones prove nothing
       - {field: undated, exact: true, weight: 14}
-      - {field: long_type, exact: true, weight: 5}            # both say more than "Collected works"
+      - {field: long_type, token_overlap: 1, weight: 5}       # both say more than "Collected works"
       - {exact: true, weight: 0}
     else: -9
   - field: evidence                                           # both say more than title, author and year

@@ -105,7 +105,6 @@ class MarcPresetCasesTest {
         "245 $aCounty business patterns~245 $aCounty business patterns :$bVermont~-100",
         "245 $aThe mills of Virginia~245 $aThe mills of West Virginia~LDR am1|008 040506s1904|260 $aNew York :$bWrenfield,$c1904",
         "250 $aEd. India.~250 $aEd. Indiana.~LDR am",
-        "490 $aPapers ;$v12~490 $aPapers ;$v13~LDR am",
         "250 $a2., durchges. Nachdr.~250 $a3. Aufl.~020 $a9781900000611|035 $a(OCoLC)7001001"
       })
   void theLookAlikesThatTheManualListsAsErrorsMatch(String one, String other, String both)
