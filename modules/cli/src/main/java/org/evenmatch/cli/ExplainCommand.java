@@ -60,7 +60,7 @@ final class ExplainCommand implements Runnable {
       } else {
         print(explanation);
         if (!pairOnly) {
-          printEntities(explanation.path("entities"));
+          printEntities(explanation.path("entities"), explanation.path("id_r").asString());
         }
       }
     }
@@ -98,11 +98,11 @@ final class ExplainCommand implements Runnable {
             : "\nHad they been compared, the total would be " + score + ".");
   }
 
-  private static void printEntities(JsonNode entities) {
+  private static void printEntities(JsonNode entities, String goal) {
     String left = entities.path("entity_id_l").asString();
     if (entities.path("together").asBoolean()) {
       Display.line("\nBoth are in the entity " + left + ".");
-      printChain("They were joined through", entities.path("matches"));
+      printChain("They were joined through", entities.path("matches"), goal);
       return;
     }
     Display.line(
@@ -110,7 +110,7 @@ final class ExplainCommand implements Runnable {
             .formatted(left, entities.path("entity_id_r").asString()));
     if (entities.path("connected").asBoolean()) {
       Display.line(keptApart(entities.path("kept_apart")));
-      printChain("Without the rules they would be joined through", entities.path("matches"));
+      printChain("Without the rules they would be joined through", entities.path("matches"), goal);
     } else {
       Display.line("No chain of matches connects them.");
       if (entities.path("kept_apart").isObject()) {
@@ -140,11 +140,7 @@ final class ExplainCommand implements Runnable {
                 : "score " + conflict.path("score").asString());
   }
 
-  private static void printChain(String start, JsonNode matches) {
-    if (matches.isEmpty()) {
-      Display.line(start + " more matches than can be listed.");
-      return;
-    }
+  private static void printChain(String start, JsonNode matches, String goal) {
     Display.line(start + (matches.size() == 1 ? " this match:" : " these matches:"));
     Display.table(
         List.of("FROM", "TO", ">SCORE"),
@@ -162,6 +158,10 @@ final class ExplainCommand implements Runnable {
         .valueStream()
         .filter(match -> match.has("override"))
         .forEach(match -> Display.line("Joined by " + override(match, "from", "to")));
+    String last = matches.path(matches.size() - 1).path("to").asString(goal);
+    if (!last.equals(goal)) {
+      Display.line("The chain goes on. For the rest, explain %s and %s.".formatted(last, goal));
+    }
   }
 
   /** The override of a step or a conflict in words, given the names of its records' fields. */

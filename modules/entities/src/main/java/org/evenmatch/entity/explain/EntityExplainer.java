@@ -209,14 +209,14 @@ public record EntityExplainer(
     return new MappedMembers(spool, each -> sorted.stream().map(IdView::of).forEach(each));
   }
 
-  /** A chain with the notes of its decisions, or none of it if it outgrows an answer. */
+  /** A chain with the notes of its decisions, or its start if it outgrows an answer. */
   private List<Match> listed(Iterable<Match> steps) {
     List<Match> chain = new ArrayList<>();
     long bytes = 0;
     for (Match step : steps) {
       bytes += EntitySet.MEMBER_BYTES + IdView.of(step.to()).length;
       if (bytes > EntitySet.MOST_LIST_BYTES) {
-        return List.of();
+        break;
       }
       // Neighbours share the string of their id.
       chain.add(

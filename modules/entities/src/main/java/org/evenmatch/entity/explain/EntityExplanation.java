@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connected whether any chain of matches leads from one to the other
  * @param matches such a chain, from the first record; if they are together, within their entity. It
- *     is empty if there is none, or if it is too long for an answer.
+ *     is empty if there is none. One that is too long for an answer ends before the second record.
  * @param keptApart the rule that parted two connected records, or an override that parts the two
  *     records; otherwise null
  */

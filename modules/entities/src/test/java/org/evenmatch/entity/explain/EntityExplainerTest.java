@@ -3,12 +3,14 @@ package org.evenmatch.entity.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.Books;
 import org.evenmatch.entity.Books.Book;
@@ -61,7 +63,11 @@ class EntityExplainerTest {
         .isEqualTo(
             new Conflict("override", chain.id(LATE), chain.id(LAST), null, null, Decided.of(note)));
     assertThat(why.connected()).isTrue();
-    assertThat(why.matches().size()).isZero();
+    List<Match> whole = new ArrayList<>(why.matches());
+    assertThat(whole.size()).isBetween(1, LAST - 1);
+    whole.addAll(explainer.explain(whole.getLast().to(), chain.id(LAST)).matches());
+    assertThat(whole.stream().map(match -> Chain.number(match.to())).toList())
+        .isEqualTo(IntStream.rangeClosed(1, LAST).boxed().toList());
     assertThat(explainer.explain(chain.id(12_000), chain.id(12_003)).matches())
         .map(Match::to)
         .containsExactly(chain.id(12_001), chain.id(12_002), chain.id(12_003));
@@ -69,16 +75,37 @@ class EntityExplainerTest {
 
   @Test
   void twoHugeEntitiesAreExplainedWithoutScoringAllTheirPairs() {
+    List<int[]> lows =
+        List.of(new int[] {49_000, 50_002}, new int[] {2, 99_000}, new int[] {49_000, 99_000});
+    List<Conflict> found = conflictsOfHalves(lows);
+
+    assertThat(found.getFirst())
+        .isEqualTo(new Conflict("apart_below", "49000", "50002", -93.0, null));
+    assertThat(found.get(1)).isEqualTo(new Conflict("apart_below", "00002", "99000", -93.0, null));
+    assertThat(found.getLast().rule()).isEqualTo("apart_below");
+  }
+
+  @Test
+  @KnownIssue(value = "only a billion pairs are searched", failsAt = "the pair")
+  void aLonePairDeepInTwoHugeEntitiesIsNamed() {
+    assertThat(conflictsOfHalves(List.of(new int[] {49_000, 99_000})))
+        .as("the pair")
+        .containsExactly(new Conflict("apart_below", "49000", "99000", -93.0, null));
+  }
+
+  /** What parts the halves of a long chain, if each of these pairs in turn has a low score. */
+  private List<Conflict> conflictsOfHalves(List<int[]> lows) {
     Chain chain = Chain.of(100_000, 0, _ -> null, _ -> 1);
     Decision.Note note = new Decision.Note(Decision.Kind.APART, 0, "ann", "halves");
     List<Decision> cut = List.of(Decision.of(chain.id(49_999), chain.id(50_000), note));
     EntitySet set =
         new Books(chain.books(), EntityRules.NONE, 1, cut).run(files, scratch, 1, 64 << 20);
 
-    for (int[] low : new int[][] {{49_000, 50_002}, {2, 99_000}, {49_000, 99_000}}) {
+    List<Conflict> found = new ArrayList<>();
+    for (int[] low : lows) {
       OneLowScore pairs =
           new OneLowScore(chain, chain.id(low[0]), chain.id(low[1]), new AtomicLong());
-      EntityExplanation why =
+      found.add(
           new EntityExplainer(
                   files,
                   set,
@@ -88,15 +115,11 @@ class EntityExplainerTest {
                   _ -> List.of(),
                   _ -> false,
                   scratch)
-              .explain(chain.id(49_999), chain.id(50_000));
-
+              .explain(chain.id(49_999), chain.id(50_000))
+              .keptApart());
       assertThat(pairs.scored().get()).isLessThan(1_200_000_000);
-      assertThat(why.keptApart())
-          .isEqualTo(
-              low[1] - low[0] == 50_000
-                  ? new Conflict("apart_below", null, null, null, null)
-                  : new Conflict("apart_below", pairs.one(), pairs.other(), -93.0, null));
     }
+    return found;
   }
 
   /** Counts the pairs that a search scores in vain. */

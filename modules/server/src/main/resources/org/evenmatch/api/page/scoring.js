@@ -48,15 +48,16 @@ function explained(pair) {
     table(["Field", "Left", "Right", "Level", ">Weight"],
       [["prior", "", "", "", String(pair.prior)], ...pair.fields.map(row)]),
     note(`Score ${pair.score}: ${pair.match ? "a match" : "no match"} at the threshold of ${pair.threshold}.`, ""),
-    joined(pair.entities),
+    joined(pair.entities, pair.id_r),
   ];
 }
 
-function joined({ together, connected, matches, kept_apart: conflict }) {
+function joined({ together, connected, matches, kept_apart: conflict }, goal) {
   if (!connected) return note("No chain of matches connects them.", "");
   const why = conflict && (conflict.source === null ? `score ${conflict.score}` : `are both from ${conflict.source}`);
   const apart = conflict?.id_l ? `${conflict.rule}: ${conflict.id_l} and ${conflict.id_r} ${why}` : (conflict?.rule ?? "the job's rules");
   return el("div", {},
     note(together ? "They share an entity." : `Kept apart by ${apart}.`, ""),
-    matches.length === 0 ? [] : table(["From", "To", ">Score"], matches.map(({ from, to, score }) => [from, to, String(score)])));
+    matches.length === 0 ? [] : table(["From", "To", ">Score"], matches.map(({ from, to, score }) => [from, to, String(score)])),
+    (matches.at(-1)?.to ?? goal) === goal ? [] : note(`The chain goes on from ${matches.at(-1).to}.`, ""));
 }
