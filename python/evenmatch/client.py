@@ -88,11 +88,23 @@ class Client:
         query = {"format": "parquet", "source": source}
         return self._batch(dataset, "deletions", query, to_parquet(table, only="id"))
 
-    def suggest(self, dataset: str, *, link: bool | None = None, labels: Any = None) -> str:
-        """A trained job file. `link` states whether no source has duplicates of its own."""
+    def suggest(
+        self,
+        dataset: str,
+        *,
+        link: bool | None = None,
+        may_change: Iterable[str] = (),
+        labels: Any = None,
+    ) -> str:
+        """A trained job file.
+
+        `link` states whether no source has duplicates of its own.
+        `may_change` names the columns in which duplicates often disagree.
+        """
         body = None if labels is None else Form({"labels.parquet": to_parquet(labels)})
         path = ["datasets", dataset, "suggestions"]
-        return str(self._ask(path, {"link": link}, body)["job_file"])
+        query = {"link": link, "may_change": _texts(may_change)}
+        return str(self._ask(path, query, body)["job_file"])
 
     def train(self, job: JobFile, *, labels: Any = None, source: Iterable[str] = ()) -> str:
         """The job file with fitted weights. `source` is that of the labels' ids."""
@@ -242,7 +254,10 @@ class Client:
         )
         if warning := response.headers.get("Evenmatch-Warning"):
             warnings.warn(unquote(warning), stacklevel=3)
-        return pq.ParquetFile(pa.BufferReader(response.content)).read()
+        # A thread of Arrow's that frees Python's bytes as the interpreter ends aborts the program.
+        copy = pa.BufferOutputStream()
+        copy.write(response.content)
+        return pq.ParquetFile(pa.BufferReader(copy.getvalue())).read()
 
 
 def _warn(answer: Mapping[str, Any], stacklevel: int) -> None:

@@ -8,6 +8,7 @@ import tempfile
 import warnings
 from collections.abc import Iterator
 from importlib import metadata
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -32,6 +33,7 @@ def dedupe(
     id: str | None = None,
     source: str | None = None,
     link: bool | None = None,
+    may_change: Iterable[str] = (),
     job: JobFile | None = None,
 ) -> pa.Table:
     """Each row's id and its `entity_id`, which is the id of its entity's first row.
@@ -40,6 +42,7 @@ def dedupe(
     `source` names a column that tells which list each row is from. Ids then need to be unique
     only within a list, and `entity_id` is `SOURCE:ID`.
     `link` states whether no list has duplicates of its own. Lists that leave it in doubt need it.
+    `may_change` names the columns in which duplicates often disagree.
     Without `job`, the job file is suggested. It is in the result's metadata, as `job_file`.
     """
     rows, id = _with_ids(table, id)
@@ -70,7 +73,8 @@ def dedupe(
     if sources is not None:
         lists = [records.filter(pc.equal(sources, each)) for each in pc.unique(sources)]
     with tempfile.TemporaryDirectory(prefix="evenmatch-python-") as scratch:
-        out = _run(Path(scratch), lists, link, job)
+        columns = [may_change] if isinstance(may_change, str) else list(may_change)
+        out = _run(Path(scratch), lists, link, columns, job)
         first = _first_rows(pyarrow.csv.read_csv(out / "entities.csv"))
         job_file = (out / "job.yaml").read_bytes()
     result = names.append_column("entity_id", labels.take(first))
@@ -130,9 +134,16 @@ def _numbers(count: int) -> pa.Array:
     return pa.array(range(count), pa.int64())
 
 
-def _run(folder: Path, lists: list[pa.Table], link: bool | None, job: JobFile | None) -> Path:
+def _run(
+    folder: Path,
+    lists: list[pa.Table],
+    link: bool | None,
+    may_change: list[str],
+    job: JobFile | None,
+) -> Path:
     out = folder / "out"
     command = [_program(), "dedupe", "--id", _ROW, "--out", str(out)]
+    command += [f"--may-change={column}" for column in may_change]
     if link:
         command.append("--link")
     elif link is not None and job is None:

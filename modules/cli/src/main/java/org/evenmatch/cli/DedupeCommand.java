@@ -86,6 +86,12 @@ final class DedupeCommand implements Callable<Integer> {
   private @Nullable Boolean link;
 
   @Option(
+      names = "--may-change",
+      paramLabel = "COLUMN",
+      description = "For tables without --job. " + SuggestCommand.MAY_CHANGE)
+  private List<String> mayChange = new ArrayList<>();
+
+  @Option(
       names = "--overrides",
       paramLabel = "FILE",
       description = "Decisions on records, as the CSV file that the command overrides writes.")
@@ -179,7 +185,7 @@ final class DedupeCommand implements Callable<Integer> {
     if (formats.isEmpty() && engine.hasMarc()) {
       return unlinked(preset());
     }
-    Training suggested = engine.suggest(SuggestCommand.DATASET, link, null);
+    Training suggested = engine.suggest(SuggestCommand.DATASET, link, mayChange, null);
     Display.note("Wrote a job file from the columns. It is saved as job.yaml, and says why.");
     suggested.warnings().forEach(Display::warn);
     return suggested.jobFile();
@@ -195,6 +201,9 @@ final class DedupeCommand implements Callable<Integer> {
           link
               ? "--link is for tables without --job; in a job file, write 'link: across_sources' and 'entities: {one_per_source: true}'"
               : "--no-link is for tables without --job; leave it out");
+    }
+    if (!mayChange.isEmpty()) {
+      throw Failure.badInput("--may-change is for tables without --job; leave it out");
     }
     return yaml;
   }

@@ -80,7 +80,7 @@ final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--prefixed-ids",
       description =
-          "An id NAME:id is a record of the source NAME, as in an export. --source NAME adds no second prefix.")
+          "An id NAME:id is a record of the source NAME, as in an export. --source NAME adds no second prefix, and hexadecimal text may name a binary id.")
   private boolean prefixedIds;
 
   @Mixin private InputOptions input;

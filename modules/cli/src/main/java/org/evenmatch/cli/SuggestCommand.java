@@ -34,6 +34,8 @@ final class SuggestCommand implements Callable<Integer> {
 
   static final String LINK =
       "State that no file or source has duplicates of its own, or with --no-link that one may.";
+  static final String MAY_CHANGE =
+      "State that duplicates often disagree in this column. Repeat it for more.";
 
   @Parameters(
       paramLabel = "FILE",
@@ -53,6 +55,9 @@ final class SuggestCommand implements Callable<Integer> {
   @Option(names = "--link", negatable = true, description = LINK)
   private @Nullable Boolean link;
 
+  @Option(names = "--may-change", paramLabel = "COLUMN", description = MAY_CHANGE)
+  private List<String> mayChange = new ArrayList<>();
+
   @Mixin private TrainingOptions training;
   @Mixin private ConnectionOptions connection;
 
@@ -62,7 +67,8 @@ final class SuggestCommand implements Callable<Integer> {
     training.print(
         inputNames.isEmpty()
             ? onCluster()
-            : training.onFiles(inputNames, (engine, labels) -> engine.suggest(name, link, labels)));
+            : training.onFiles(
+                inputNames, (engine, labels) -> engine.suggest(name, link, mayChange, labels)));
     return 0;
   }
 
@@ -71,7 +77,10 @@ final class SuggestCommand implements Callable<Integer> {
       throw Failure.badInput("give the files of a table, or --dataset NAME");
     }
     training.requireNoFileOptions();
-    ApiCall call = ApiCall.post("datasets", dataset, "suggestions").with("link", link);
+    ApiCall call =
+        ApiCall.post("datasets", dataset, "suggestions")
+            .with("link", link)
+            .with("may_change", mayChange);
     Path labels = training.labels();
     try (Client client = connection.client();
         UploadBody body = labels == null ? null : new UploadBody(List.of(labels))) {

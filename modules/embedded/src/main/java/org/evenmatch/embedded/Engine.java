@@ -326,10 +326,20 @@ public final class Engine implements AutoCloseable {
    * @param link whether no source has duplicates of its own. With null, records are refused if they
    *     leave that in doubt.
    */
+  public Training suggest(String dataset, @Nullable Boolean link, @Nullable Labels labels) {
+    return suggest(dataset, link, List.of(), labels);
+  }
+
+  /** The same, given the columns in which duplicates often disagree. */
   public synchronized Training suggest(
-      String dataset, @Nullable Boolean link, @Nullable Labels labels) {
+      String dataset, @Nullable Boolean link, List<String> mayChange, @Nullable Labels labels) {
     return new Suggester(
-            dataset, List.copyOf(batches.snapshot().fields()), hasMarc(), link, this::draw)
+            dataset,
+            List.copyOf(batches.snapshot().fields()),
+            hasMarc(),
+            link,
+            mayChange,
+            this::draw)
         .suggest(labels != null, jobFile -> train(jobFile, labels, true));
   }
 

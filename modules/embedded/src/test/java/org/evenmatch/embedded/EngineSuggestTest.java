@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.train.Training;
@@ -31,16 +30,16 @@ class EngineSuggestTest extends TrainingFixture {
   private final Random random = new Random(1);
 
   @Test
-  @KnownIssue(
-      value = "suggest only warns if it may have taken households for matches",
-      failsAt = "the refusal")
   void householdsWithoutDuplicatesAreRefused() {
     add(null, withoutPassports(people.households(2000, 1, 0)));
     add(null, withoutPassports(people.households(500, 4, 0)));
 
     assertThat(catchThrowable(() -> engine.suggest("people", null, null)))
-        .as("the refusal")
-        .isNotNull();
+        .hasMessageContainingAll("household", "'born'", "--may-change");
+    assertThat(engine.suggest("people", null, List.of("Born", "first"), null).jobFile())
+        .contains("may_change: true  # as you stated");
+    assertThat(catchThrowable(() -> engine.suggest("people", null, List.of("bron"), null)))
+        .hasMessageContaining("no column");
   }
 
   @Test
@@ -229,7 +228,8 @@ class EngineSuggestTest extends TrainingFixture {
     records.forEach(record -> record.putAll(Map.of("order", word(), "clerk", word())));
     add(null, records);
 
-    assertThat(engine.suggest("people", false, null).jobFile()).doesNotContain(".known");
+    assertThat(engine.suggest("people", false, List.of("order", "clerk"), null).jobFile())
+        .doesNotContain(".known");
   }
 
   @Test

@@ -24,7 +24,7 @@ public record DerivedField(List<String> from, boolean joined, List<Step> steps) 
   }
 
   /** The given names and all that they derive from. */
-  static Set<String> closure(List<String> names, Map<String, DerivedField> fields) {
+  public static Set<String> closure(List<String> names, Map<String, DerivedField> fields) {
     Set<String> reached = new LinkedHashSet<>(names);
     ArrayDeque<String> open = new ArrayDeque<>(names);
     while (!open.isEmpty()) {

@@ -55,7 +55,7 @@ final class LabelRoutes {
     return List.of(
         Route.post("/v1/trainings", Rights.OPERATORS, this::train).taking("source"),
         Route.post("/v1/datasets/{dataset}/suggestions", Rights.OPERATORS, this::suggest)
-            .taking("link", "source", "file"),
+            .taking("link", "may_change", "source", "file"),
         Route.post("/v1/jobs/{job}/evaluations", Rights.OPERATORS, this::evaluate)
             .taking("source", "file", "min_score", "sweep", "reader"));
   }
@@ -101,7 +101,7 @@ final class LabelRoutes {
         () -> files == null ? null : labels(request, files, _ -> {});
     boolean hasMarc = !fields.marcSources().isEmpty();
     Boolean link = request.optional("link") == null ? null : request.flag("link");
-    return new Suggester(dataset, fields.names(), hasMarc, link, sampler)
+    return new Suggester(dataset, fields.names(), hasMarc, link, request.all("may_change"), sampler)
         .suggest(
             labelled,
             job -> fit(request, keyOf.apply(job), sample(request, job, labels), labels, true));

@@ -683,6 +683,10 @@ paths:
           in: query
           description: States whether no source has duplicates of its own. Without it, sources that leave this in doubt are refused.
           schema: {type: boolean}
+        - name: may_change
+          in: query
+          description: A column in which duplicates often disagree. Without labels, matches that mostly disagree in another are refused.
+          schema: {type: array, items: {type: string}}
         - name: file
           in: query
           description: The name of a file of labels that is the whole body. Its ending tells the format.
@@ -1611,6 +1615,7 @@ components:
       description: >-
         Says that the id lib1:7, loaded without a source or with the source lib1, is meant as the record 7 of lib1.
         Without it, a load that would make such a record part of a source, or would double that record, is refused.
+        It also says that hexadecimal text and binary ids name the same records.
       schema: {type: boolean}
     oai_prefix:
       name: oai_prefix
@@ -2441,7 +2446,7 @@ components:
             connected: {type: boolean, description: Whether any chain of matches connects them.}
             matches:
               type: array
-              description: A chain from id_l to id_r. Empty if there is none, or it is too long for an answer.
+              description: A chain from id_l to id_r. Empty if there is none. One that is too long for an answer ends early; explain its last record and id_r for the rest.
               items:
                 type: object
                 properties:

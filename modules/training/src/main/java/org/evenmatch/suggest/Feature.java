@@ -54,7 +54,7 @@ record Feature(
   }
 
   /** Whether its name says that it tells where or how someone is reached. */
-  boolean mayChange() {
+  boolean isContact() {
     return CONTACT.matcher(columns().getFirst()).find();
   }
 

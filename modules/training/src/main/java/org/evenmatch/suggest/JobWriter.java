@@ -5,9 +5,11 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.suggest.Feature.Step;
 import org.evenmatch.suggest.Feature.Test;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the job files that draw samples, and the suggested one before its training. */
 final class JobWriter {
@@ -45,7 +47,8 @@ final class JobWriter {
     return String.join("\n", lines) + "\n";
   }
 
-  static String suggested(Suggester.Plan plan, String dataset, boolean link) {
+  static String suggested(
+      Suggester.Plan plan, String dataset, boolean link, Set<String> mayChange) {
     List<String> lines = new ArrayList<>();
     lines.add(
         String.format(
@@ -87,7 +90,11 @@ final class JobWriter {
             "  # It mostly implies %s, which counts only where it differs."
                 .formatted(feature.implied().label()));
       }
-      feature.comparisons().forEach(test -> comparison(test, feature.mayChange(), lines));
+      String changes =
+          feature.columns().stream().anyMatch(mayChange::contains)
+              ? "as you stated"
+              : feature.isContact() ? "people move" : null;
+      feature.comparisons().forEach(test -> comparison(test, changes, lines));
     }
     Stream<DraftField> compared =
         plan.features().stream()
@@ -102,10 +109,10 @@ final class JobWriter {
     return String.join("\n", lines) + "\n";
   }
 
-  private static void comparison(Test test, boolean mayChange, List<String> lines) {
+  private static void comparison(Test test, @Nullable String whyItChanges, List<String> lines) {
     lines.add("  - field: " + YamlText.scalar(test.field().name()));
-    if (mayChange) {
-      lines.add("    may_change: true  # people move");
+    if (whyItChanges != null) {
+      lines.add("    may_change: true  # " + whyItChanges);
     }
     lines.add("    levels:");
     for (Step level : test.levels()) {

@@ -3,6 +3,7 @@ package org.evenmatch.suggest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.record.FieldNames;
 import org.evenmatch.train.Sampler;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
@@ -55,6 +57,7 @@ public final class Suggester {
   private final List<String> names;
   private final boolean link;
   private final boolean stated;
+  private final Set<String> mayChange;
   private final Sampler sampler;
 
   /**
@@ -62,12 +65,14 @@ public final class Suggester {
    *
    * @param names its fields
    * @param link whether no source has duplicates of its own, or null if the caller has not said
+   * @param mayChange the columns in which duplicates often disagree, as the caller spells them
    */
   public Suggester(
       String dataset,
       List<String> names,
       boolean hasMarc,
       @Nullable Boolean link,
+      List<String> mayChange,
       Sampler sampler) {
     NameRules.checkBatch(dataset, null);
     if (hasMarc) {
@@ -77,6 +82,12 @@ public final class Suggester {
     if (names.isEmpty()) {
       throw Failure.badInput(
           "the records have no columns beside their ids, so there is nothing to compare");
+    }
+    this.mayChange = mayChange.stream().map(FieldNames::canonical).collect(Collectors.toSet());
+    for (String column : this.mayChange) {
+      if (!names.contains(column)) {
+        throw Failure.badInput("--may-change names '%s', which is no column".formatted(column));
+      }
     }
     this.dataset = dataset;
     this.names = names;
@@ -101,7 +112,7 @@ public final class Suggester {
               RuleCandidates.exploring(survey.candidates()),
               table -> plan(table, survey.columns(), survey.candidates()));
     }
-    Training training = train.apply(JobWriter.suggested(plan, dataset, link));
+    Training training = train.apply(JobWriter.suggested(plan, dataset, link, mayChange));
     if (!labelled && !link) {
       Plausibility.require(training, plan.features(), plan.sources());
       if (!stated) {

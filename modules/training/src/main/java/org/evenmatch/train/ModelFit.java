@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.job.DerivedField;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.ScoreModel;
@@ -223,19 +225,30 @@ final class ModelFit {
   }
 
   /** Refuses matches that may be relatives, unless the job file says that the field may change. */
-  void requireNoRelatives() {
+  void requireNoRelatives(boolean suggested) {
     double[][] matching = count(p -> matches[p]);
     List<String> fields =
         IntStream.range(0, matching.length)
             .filter(c -> mayPartRelatives(c, matching[c]) && !text.allowsDisagreement(c))
-            .mapToObj(c -> "'" + field(c) + "'")
+            .mapToObj(this::field)
+            .flatMap(name -> suggested ? columnsOf(name) : Stream.of(name))
+            .distinct()
+            .map(name -> "'" + name + "'")
             .toList();
     if (!fields.isEmpty()) {
       throw Failure.badInput(
-          ("most of the likely matches disagree on %s, so they may be merely related, like a household."
-                  + " Give --labels, or if duplicates do disagree there, mark those comparisons 'may_change: true'")
-              .formatted(String.join(", ", fields)));
+          "most of the likely matches disagree on %s, so they may be merely related, like a household. %s"
+              .formatted(
+                  String.join(", ", fields),
+                  suggested
+                      ? "Give labels with 'suggest --labels', or if duplicates do disagree there, name each column with --may-change"
+                      : "Give --labels, or if duplicates do disagree there, mark those comparisons 'may_change: true'"));
     }
+  }
+
+  private Stream<String> columnsOf(String field) {
+    return DerivedField.closure(List.of(field), job.fields()).stream()
+        .filter(job.loadedFields()::contains);
   }
 
   /** Whether most matches disagree in a comparison, given their counts by its levels. */

@@ -60,7 +60,7 @@ public final class Trainer {
   /**
    * Fits the job to a sample.
    *
-   * @param suggested whether the program wrote the job file, so that no user could mark its fields
+   * @param suggested whether the program wrote the job file, so that a refusal names its options
    * @param heap is told how many bytes the fit needs in all, before it takes them, and may refuse
    */
   public Training fit(
@@ -109,9 +109,7 @@ public final class Trainer {
     }
     found.requireEnough(job, allowed);
     ModelFit fit = new ModelFit(job, text, baseline, found, sampled.share());
-    if (!suggested) {
-      fit.requireNoRelatives();
-    }
+    fit.requireNoRelatives(suggested);
     Training training = fit.result();
     LookAlikes.requireApart(job, JobFile.parse(training.jobFile()));
     return training;
