@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Iterator;
@@ -44,12 +45,17 @@ final class JsonLinesStream extends InputStream {
 
   /** Like any other {@code Date}, but with the digits after the milliseconds. */
   private static final class TimestampSerializer extends ValueSerializer<Timestamp> {
+    private static final Instant GREGORIAN = Instant.parse("1582-10-15T00:00:00Z");
     private static final DateTimeFormatter MILLIS =
         new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     @Override
     public void serialize(Timestamp time, JsonGenerator out, SerializationContext context) {
-      Instant instant = time.toInstant();
+      // Before 1582, toInstant would move the day, as a Timestamp counts Julian years.
+      Instant instant =
+          time.toInstant().isBefore(GREGORIAN)
+              ? time.toLocalDateTime().atZone(ZoneId.systemDefault()).toInstant()
+              : time.toInstant();
       out.writeString(time.getNanos() == 0 ? MILLIS.format(instant) : instant.toString());
     }
   }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -366,6 +368,18 @@ class EngineTest {
     }
     engine.add(null, rows);
     assertThat(pairs(engine.run(JOB))).isEmpty();
+  }
+
+  @Test
+  void soDoesOneOf1500ItsDay() throws IOException {
+    LocalDateTime noon = LocalDateTime.of(1500, 6, 1, 12, 0, 0, 1000);
+    String text = noon.atZone(ZoneId.systemDefault()).toInstant().toString();
+    engine.add(
+        null,
+        List.of(
+            Map.of("id", 1, "k", java.sql.Timestamp.valueOf(noon), "v", 1),
+            Map.of("id", 2, "k", text)));
+    assertThat(pairs(engine.run(JOB))).hasSize(1);
   }
 
   @Test
