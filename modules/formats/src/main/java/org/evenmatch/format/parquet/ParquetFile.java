@@ -50,7 +50,8 @@ final class ParquetFile implements Closeable {
       Map<Integer, ColumnHint> hints,
       SparkCalendar calendar,
       SparkCalendar int96Calendar,
-      PandasFrame frame) {}
+      PandasFrame frame,
+      boolean ofIceberg) {}
 
   /**
    * Every piece of a file brings the same footer, which may describe thousands of columns' chunks.
@@ -115,7 +116,8 @@ final class ParquetFile implements Closeable {
           hints(metadata, schema.getColumnCount()),
           SparkCalendar.of(metadata, false),
           SparkCalendar.of(metadata, true),
-          PandasFrame.of(metadata, reader.getFileMetaData().numRows()));
+          PandasFrame.of(metadata, reader.getFileMetaData().numRows()),
+          metadata.containsKey("iceberg.schema"));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -139,6 +141,10 @@ final class ParquetFile implements Closeable {
 
   GroupNode schema() {
     return layout.schema.getRootNode();
+  }
+
+  boolean isOfIceberg() {
+    return layout.ofIceberg;
   }
 
   PandasFrame frame() {

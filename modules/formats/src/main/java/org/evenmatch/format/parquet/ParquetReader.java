@@ -68,6 +68,10 @@ final class ParquetReader {
   /** Reads the row groups from {@code first} up to {@code end}. */
   ReaderState read(ParquetFile file, int first, int end, Path tempDir) throws IOException {
     try {
+      if (file.isOfIceberg()) {
+        throw new BadRecord(
+            "it belongs to an Iceberg table, whose files also hold deleted and old rows; export the table as plain Parquet");
+      }
       findFields(file);
       file.frame().types().forEach(records::typeFolder);
       boolean rangeIsId = range != null && records.field(range.name()).equals(records.id());

@@ -162,6 +162,13 @@ class ParquetReaderTest {
   }
 
   @Test
+  void aFileOfAnIcebergTableIsRefused() throws IOException {
+    byte[] file = resource("iceberg.parquet");
+    assertThatThrownBy(() -> Loaded.withRejects("data/a.parquet", file))
+        .hasMessageContainingAll("data/a.parquet", "Iceberg");
+  }
+
+  @Test
   void twoBinaryIdsNeverBecomeOne() throws IOException {
     byte[] file = resource("binary-ids.parquet");
     assertThatThrownBy(() -> Loaded.withRejects("a.parquet", file))
