@@ -35,6 +35,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param omissions null if it has all rows of its segments, numbered from 0 without a gap
  * @param ends null before format 8; a merged dump has those of the dump alone
  * @param dump only a batch that {@code replaces} has one
+ * @param binaryIds the lengths at which its hexadecimal ids spell bytes, without the source's
+ *     prefix; null for none, and before format 8
  */
 public record Batch(
     @Nullable String source,
@@ -52,7 +54,8 @@ public record Batch(
     int marcReader,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Omissions omissions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileEnds ends,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DumpNote dump) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DumpNote dump,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> binaryIds) {
 
   /** The most rows and deletions in one batch. */
   public static final int MAX_ROWS = 1_000_000_000;
@@ -90,6 +93,7 @@ public record Batch(
         deletions,
         displaced,
         marcReader,
+        null,
         null,
         null,
         null);
@@ -137,7 +141,8 @@ public record Batch(
       @JsonProperty("marcReader") @Nullable Integer marcReader,
       @JsonProperty("omissions") @Nullable Omissions omissions,
       @JsonProperty("ends") @Nullable FileEnds ends,
-      @JsonProperty("dump") @Nullable DumpNote dump) {
+      @JsonProperty("dump") @Nullable DumpNote dump,
+      @JsonProperty("binaryIds") @Nullable List<Integer> binaryIds) {
     return new Batch(
         source,
         replaces,
@@ -154,7 +159,8 @@ public record Batch(
             : OlderBatches.marcReader(source, FieldSizes.copyOf(fieldBytes).names(), index),
         omissions,
         ends,
-        dump);
+        dump,
+        binaryIds);
   }
 
   /** The oldest reader of the MARC records in some batches, or {@link #NO_MARC}. */
@@ -187,7 +193,8 @@ public record Batch(
         reader,
         omissions,
         ends,
-        dump);
+        dump,
+        binaryIds);
   }
 
   public Batch withNotes(@Nullable FileEnds fileEnds, @Nullable DumpNote note) {
@@ -205,7 +212,33 @@ public record Batch(
         marcReader,
         omissions,
         fileEnds,
-        note);
+        note,
+        binaryIds);
+  }
+
+  public Batch withBinaryIds(List<Integer> lengths) {
+    return new Batch(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        marcReader,
+        omissions,
+        ends,
+        dump,
+        lengths.isEmpty() || rows == 0 ? null : lengths);
+  }
+
+  /** How many of its first segments have the records that its source's last dump brought. */
+  public int dumpSegments() {
+    Integer merged = fileEnds().dumpSegments();
+    return merged != null ? merged : replaces ? segments.size() : 0;
   }
 
   /** Its {@link #ends}, or the safe reading of an older batch. */
@@ -282,7 +315,8 @@ public record Batch(
         marcReader,
         omissions == null ? null : omissions.withParts(move),
         ends == null ? null : ends.withParts(move),
-        dump);
+        dump,
+        binaryIds);
   }
 
   /** The same batch with another index of the same entries. */
@@ -301,7 +335,8 @@ public record Batch(
         marcReader,
         omissions,
         ends,
-        dump);
+        dump,
+        binaryIds);
   }
 
   /** Whether it has rows that a release before 0.5.0 indexed. */

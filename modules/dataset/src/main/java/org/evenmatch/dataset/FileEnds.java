@@ -4,9 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
@@ -26,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param few all of them, unless they are in a file, which a small load must not pay for; null if
  *     they are not known
  * @param many a file with a version byte (1) and 8 bytes for each
+ * @param dumpSegments the {@link Batch#dumpSegments} of a merged batch that has part of a dump
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record FileEnds(@Nullable List<Long> few, @Nullable Part many) {
-  public static final FileEnds NONE = new FileEnds(List.of(), null);
+public record FileEnds(
+    @Nullable List<Long> few, @Nullable Part many, @Nullable Integer dumpSegments) {
+  public static final FileEnds NONE = new FileEnds(List.of(), null, null);
 
   /** Any record may have ended a file, as nobody noted which, or the files were too many. */
-  public static final FileEnds ANY = new FileEnds(null, null);
+  public static final FileEnds ANY = new FileEnds(null, null, null);
 
   static final int MOST = 500_000;
   private static final int FEW = 8;
@@ -48,11 +48,16 @@ public record FileEnds(@Nullable List<Long> few, @Nullable Part many) {
         few == null || more == null
             ? null
             : Stream.concat(few.stream(), more.stream()).distinct().toList(),
-        many);
+        many,
+        dumpSegments);
+  }
+
+  public FileEnds withDumpSegments(int count) {
+    return new FileEnds(few, many, count);
   }
 
   FileEnds withParts(UnaryOperator<Part> move) {
-    return many == null ? this : new FileEnds(few, move.apply(many));
+    return many == null ? this : new FileEnds(few, move.apply(many), dumpSegments);
   }
 
   /** Gathers ends in bounded memory. */
@@ -96,24 +101,17 @@ public record FileEnds(@Nullable List<Long> few, @Nullable Part many) {
       return unknown ? null : new LongOpenHashSet(hashes);
     }
 
-    /** Tells whether the record with a hash may have ended a file. */
-    public LongPredicate toTest() {
-      long[] sorted = hashes.toLongArray();
-      Arrays.sort(sorted);
-      return unknown ? _ -> true : hash -> Arrays.binarySearch(sorted, hash) >= 0;
-    }
-
     public FileEnds store(FileSink sink) {
       if (unknown) {
         return ANY;
       }
       if (hashes.size() <= FEW) {
-        return new FileEnds(hashes, null);
+        return new FileEnds(hashes, null, null);
       }
       ByteWriter out = new ByteWriter(1 + Long.BYTES * hashes.size());
       out.writeByte(VERSION);
       hashes.longStream().forEach(out::writeLong);
-      return new FileEnds(List.of(), new Part(sink.save(out), null));
+      return new FileEnds(List.of(), new Part(sink.save(out), null), null);
     }
   }
 }

@@ -27,6 +27,7 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.rename.RenamedSource;
 import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.embedded.Engine.Input;
 import org.evenmatch.embedded.Engine.Loaded;
@@ -197,7 +198,7 @@ final class LocalBatches {
                 workspace.budget(),
                 workspace.scratch())) {
       records.accept(sink);
-      Batch batch = writer.finish(options.source(), false);
+      Batch batch = writer.finish(options.source(), false).withBinaryIds(sink.binaryIds());
       sink.checkOrder(writer, options);
       List<String> suspects = RoundedIds.suspects(sink.doubtedIds());
       String rounded =
@@ -205,9 +206,10 @@ final class LocalBatches {
               ? null
               : RoundedIds.refusal(
                   suspects, options.source(), workspace.files(), turn.before().get());
+      List<String> doubled = writer.doubledIds(options.source());
       String refusal =
-          rounded == null && !options.prefixedIds() && SourcePrefixes.mayBeExport(batch)
-              ? SourcePrefixes.refusalOfExport(workspace.files(), batch, turn.before().get())
+          rounded == null && !options.prefixedIds() && !doubled.isEmpty()
+              ? SourcePrefixes.refusalOfExport(workspace.files(), doubled, turn.before().get())
               : rounded;
       if (refusal != null) {
         throw Failure.badInput(refusal);
@@ -234,6 +236,14 @@ final class LocalBatches {
           workspace.files(), batch, SourcePrefixes.within(batch.ids(), batches.stream()));
     } else if (!draft.prefixedIds() && source != null) {
       SourcePrefixes.checkName(workspace.files(), source, batches);
+    }
+    List<Integer> binary = BinaryIds.lengths(batches.stream(), source);
+    String refusal =
+        draft.prefixedIds()
+            ? null
+            : BinaryIds.refusal(workspace.files(), batch, binary, this::snapshot);
+    if (refusal != null) {
+      throw Failure.badInput(refusal);
     }
     files.keep(Stream.concat(batch.files().stream(), more.stream()).toList());
     batches.add(batch);

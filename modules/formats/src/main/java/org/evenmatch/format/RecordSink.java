@@ -56,6 +56,9 @@ public interface RecordSink {
     return new HashSet<>();
   }
 
+  /** The file in hand has given some of those. */
+  default void hadBinaryIds() {}
+
   /**
    * Asked of a MARC record without a title that starts a file or follows damage. Tells whether it
    * would replace a record with a title, or the last record of one of the batch's files.

@@ -16,6 +16,7 @@ import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.HexIds;
 import org.evenmatch.format.OaiHeader;
@@ -61,6 +62,8 @@ public final class LoadSink implements RecordSink, AutoCloseable {
   private int untitledChars;
   private int titlesAsked;
   private boolean hasMarc;
+  private boolean fileHasBinaryIds;
+  private boolean hasTextIds;
 
   /** The records of the file in hand, rejected ones too. */
   private long seen;
@@ -148,6 +151,16 @@ public final class LoadSink implements RecordSink, AutoCloseable {
   @Override
   public Set<HexIds> hexIds() {
     return hexIds;
+  }
+
+  @Override
+  public void hadBinaryIds() {
+    fileHasBinaryIds = true;
+  }
+
+  /** The value of {@link Batch#binaryIds} for what has been read. */
+  public List<Integer> binaryIds() {
+    return hexIds.stream().filter(HexIds::raw).map(HexIds::length).sorted().toList();
   }
 
   @Override
@@ -298,11 +311,18 @@ public final class LoadSink implements RecordSink, AutoCloseable {
       writer.endFile();
     }
     hasMarc |= format.isMarc() && seen > 0;
+    hasTextIds |= seen > 0 && !fileHasBinaryIds;
+    fileHasBinaryIds = false;
     seen = 0;
   }
 
   /** Throws BAD_INPUT if the order of files has decided records in a way that was hardly meant. */
   public void checkOrder(BatchWriter finished, ReadOptions options) {
+    if (hasTextIds && finished.repeatsIds() && !options.prefixedIds() && !binaryIds().isEmpty()) {
+      throw Failure.badInput(
+          "an id comes twice in files with binary ids and with text, so two ids could become one"
+              + BinaryIds.ADVICE);
+    }
     fileOrder.check(finished, options);
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
@@ -29,6 +30,7 @@ public record CurrentBatches(
    * @param live the records of the source or data set, if the log knows them
    * @param held those of the source, if it may have any
    * @param lacksChecks whether the index of any of the batches does
+   * @param binaryIds the {@link BinaryIds#lengths} of all batches, wanted or not
    */
   public record Answer(
       long position,
@@ -38,7 +40,8 @@ public record CurrentBatches(
       @Nullable Long live,
       @Nullable Snapshot batches,
       @Nullable HeldCount held,
-      boolean lacksChecks) {
+      boolean lacksChecks,
+      List<Integer> binaryIds) {
     /** The same with other batches. */
     public Answer with(Snapshot wanted) {
       return new Answer(
@@ -49,7 +52,8 @@ public record CurrentBatches(
           live,
           wanted,
           held,
-          wanted.batches().stream().anyMatch(Batch::lacksChecks));
+          wanted.batches().stream().anyMatch(Batch::lacksChecks),
+          binaryIds);
     }
   }
 
@@ -70,7 +74,8 @@ public record CurrentBatches(
         source == null ? new LiveCounts(entries).total() : LiveCounts.of(source, entries),
         wanted.size() > most ? null : DatasetTable.withHolders(wanted, state.files()),
         source == null ? null : HeldCount.of(source, entries),
-        wanted.stream().anyMatch(Batch::lacksChecks));
+        wanted.stream().anyMatch(Batch::lacksChecks),
+        BinaryIds.lengths(entries.stream().map(BatchList.Entry::batch), source));
   }
 
   @Override

@@ -66,6 +66,7 @@ public final class BatchUnion {
             : omissions.plus(
                 Arrays.stream(more.segmentStarts()).mapToObj(start -> firstRow + start).toList()),
         batch.ends(),
-        batch.dump());
+        batch.dump(),
+        batch.binaryIds());
   }
 }

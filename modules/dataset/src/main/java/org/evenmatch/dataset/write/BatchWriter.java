@@ -71,6 +71,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final FileOverlaps files;
   private FileOverlaps.@Nullable Overlap overlap;
   private final FileEnds.Builder ends = new FileEnds.Builder();
+  private final SourcePrefixes.Sample doubled = new SourcePrefixes.Sample();
   private @Nullable Long lastRecord;
   private Executor chunkWriter = threads;
   private Consumer<Column> watcher = _ -> {};
@@ -203,6 +204,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         Batch.NO_MARC,
         stored.omissions(),
         ends.store(sink),
+        null,
         null);
   }
 
@@ -230,6 +232,11 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   /** Whether the finished batch has an id on both sides of such a place. */
   public boolean repeatsAcrossDoubt() {
     return repeatsAcrossDoubt;
+  }
+
+  /** Some of the finished batch's ids that have its source's prefix twice. */
+  public List<String> doubledIds(@Nullable String source) {
+    return doubled.of(source);
   }
 
   /** Whether the finished batch has an id twice, in rows or deletions. */
@@ -287,6 +294,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   }
 
   private Written spooled(StoredChunk chunk) {
+    doubled.addAll(chunk.doubledIds());
     StoredChunk.Few few = chunk.few();
     byte[] run = chunk.indexBytes();
     return new Written(

@@ -1,11 +1,15 @@
 package org.evenmatch.dataset.write;
 
-import java.nio.charset.StandardCharsets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -13,11 +17,13 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.dataset.read.ReplacedSources;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,34 +90,56 @@ public final class SourcePrefixes {
     }
   }
 
-  /** Whether the lowest or highest id of a batch has its source's prefix twice. */
-  public static boolean mayBeExport(Batch batch) {
-    IdRange ids = batch.ids();
-    if (batch.source() == null || ids == null) {
-      return false;
+  /** A sample of the ids that start with the same prefix twice, as a source's export gets them. */
+  static List<String> doubled(Column ids) {
+    int prefix = ids.rows() == 0 ? 0 : ids.text(0).indexOf(':') + 1;
+    if (prefix == 0) {
+      return List.of();
     }
-    IdRange doubled = IdRange.ofSource(batch.source() + ":" + batch.source());
-    return doubled.overlaps(IdRange.of(ids.first())) || doubled.overlaps(IdRange.of(ids.last()));
+    // A source's name is ASCII, and all ids of its batch start with it.
+    byte[] bytes = ids.bytes();
+    IntList rows = new IntArrayList();
+    for (int row = 0; row < ids.rows(); row++) {
+      int second = ids.start(row) + prefix;
+      if (ids.length(row) > 2 * prefix
+          && bytes[second + prefix - 1] == ':'
+          && Arrays.equals(bytes, second - prefix, second, bytes, second, second + prefix)) {
+        rows.add(row);
+      }
+    }
+    int count = Math.min(rows.size(), SAMPLED_IDS);
+    return IntStream.range(0, count)
+        .mapToObj(i -> ids.text(rows.getInt(i * rows.size() / count)))
+        .toList();
+  }
+
+  /** Unites the chunks' samples. The result does not depend on their order. */
+  static final class Sample {
+    private final NavigableSet<String> ids =
+        new TreeSet<>(Comparator.comparingLong(id -> IdHash.of(id).brief()));
+
+    synchronized void addAll(List<String> more) {
+      ids.addAll(more);
+      while (ids.size() > SAMPLED_IDS) {
+        ids.removeLast();
+      }
+    }
+
+    synchronized List<String> of(@Nullable String source) {
+      String twice = source + ":" + source + ":";
+      return ids.stream().filter(id -> source != null && id.startsWith(twice)).sorted().toList();
+    }
   }
 
   /**
    * The refusal of a batch whose ids were written as an export has them, or null. Only stored
    * records show that, as the ids of a source named urn may well start with urn:.
+   *
+   * @param doubled its {@link BatchWriter#doubledIds}
    */
-  public static @Nullable String refusalOfExport(FileSource files, Batch batch, Snapshot before) {
-    String prefix = batch.source() + ":";
-    List<String> doubled =
-        Stream.concat(
-                batch.segments().stream()
-                    .limit(1)
-                    .map(segment -> segment.read(files, _ -> false).ids())
-                    .flatMap(ids -> IntStream.range(0, ids.rows()).mapToObj(ids::text)),
-                Optional.ofNullable(batch.ids()).stream()
-                    .flatMap(ids -> Stream.of(ids.first(), ids.last()))
-                    .map(id -> new String(id, StandardCharsets.UTF_8)))
-            .filter(id -> id.startsWith(prefix + prefix))
-            .limit(SAMPLED_IDS)
-            .toList();
+  public static @Nullable String refusalOfExport(
+      FileSource files, List<String> doubled, Snapshot before) {
+    String prefix = doubled.getFirst().substring(0, doubled.getFirst().indexOf(':') + 1);
     FileWork.Runner runner = FileWork.Runner.here(files);
     Set<String> live =
         RecordLookup.liveIds(

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     reused row n; it is not stored
  * @param indexBytes its content
  * @param lastRecord the {@link IdHash#brief} of its last entry that is no deletion
+ * @param doubledIds see {@link SourcePrefixes#doubled}
  */
 public record StoredChunk(
     @Nullable Segment segment,
@@ -38,7 +39,8 @@ public record StoredChunk(
     IdRange ids,
     long idBytes,
     Map<String, Long> fieldBytes,
-    @Nullable Long lastRecord) {
+    @Nullable Long lastRecord,
+    List<String> doubledIds) {
 
   /** Rows that fill less than a quarter of a segment. */
   public record Few(Column ids, Map<String, Column> fields, List<Originals.Page> originals) {
@@ -86,7 +88,8 @@ public record StoredChunk(
         IdRange.of(chunk.ids()),
         Chunks.rawBytes(chunk.ids()),
         fieldBytes,
-        lastRecord(chunk));
+        lastRecord(chunk),
+        SourcePrefixes.doubled(chunk.ids()));
   }
 
   static @Nullable Long lastRecord(RecordChunk chunk) {

@@ -87,6 +87,9 @@ public final class ParquetSplitter {
               Integer.MAX_VALUE);
       state = state.with(end.hexIds());
     }
+    if (!state.hexIds().isEmpty()) {
+      sink.hadBinaryIds();
+    }
     Set<HexIds> ofBatch = sink.hexIds();
     if (ofBatch.addAll(state.hexIds()) && HexIds.mayCollide(ofBatch)) {
       throw Failure.badInput(

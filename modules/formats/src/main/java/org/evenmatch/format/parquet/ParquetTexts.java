@@ -23,7 +23,6 @@ import java.util.HexFormat;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.HexIds;
@@ -31,13 +30,13 @@ import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.RecordIds;
 import org.evenmatch.format.chunk.TypedNumbers;
 import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.record.HexSpelling;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the pages of one Parquet leaf column into rows of texts. */
 final class ParquetTexts {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final int LONGEST_HEX = 64;
-  private static final Pattern SPELLED = Pattern.compile("(sha256:)?[0-9a-f]++");
 
   private final ParquetCells out;
   private final PhysicalType stored;
@@ -190,7 +189,7 @@ final class ParquetTexts {
       if (hexIds != null
           && length <= 2 * LONGEST_HEX
           && !hexIds.contains(new HexIds(length, false))
-          && SPELLED.matcher(new String(bytes, start, length, StandardCharsets.UTF_8)).matches()) {
+          && HexSpelling.fits(new String(bytes, start, length, StandardCharsets.UTF_8))) {
         hexIds.add(new HexIds(length, false));
       }
       return;

@@ -308,13 +308,17 @@ final class BatchConfirmer {
   }
 
   private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {
+    BatchEffect effect = count.effect();
+    if (effect != null && staged.batch().replaces()) {
+      // The stored versions of its rejects are in the batch, but replace nothing.
+      long held = count.batch().hold() == null ? 0 : count.batch().hold().records();
+      long kept = count.batch().rows() - staged.batch().rows() - held;
+      effect =
+          new BatchEffect(
+              effect.added(), effect.replaced() - kept, effect.removed(), effect.unknown());
+    }
     return new BatchInfo(
-        System.currentTimeMillis(),
-        staged.files(),
-        count.effect(),
-        count.live(),
-        null,
-        count.held());
+        System.currentTimeMillis(), staged.files(), effect, count.live(), null, count.held());
   }
 
   private void check(StagedBatch staged, BatchCounter.Count count) {

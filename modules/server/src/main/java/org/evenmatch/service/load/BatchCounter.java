@@ -17,6 +17,7 @@ import org.evenmatch.dataset.dump.LostFields;
 import org.evenmatch.dataset.legacy.UncheckedRows;
 import org.evenmatch.dataset.rename.RenamedSource;
 import org.evenmatch.dataset.write.BatchEffect;
+import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
@@ -83,10 +84,7 @@ final class BatchCounter {
     return new CurrentBatches(
         staged.upload().dataset(),
         batch.source(),
-        batch.replaces()
-                || staged.unread() != null
-                || staged.renamed() != null
-                || MistakenIds.mayBeExport(staged)
+        batch.replaces() || staged.unread() != null || staged.renamed() != null
             ? null
             : batch.ids(),
         needed || readsStoredRecords(staged) || Renamer.mayNameFormerIds(batch)
@@ -96,10 +94,7 @@ final class BatchCounter {
 
   /** Whether what the batch stores, or its refusal, depends on the stored records. */
   static boolean readsStoredRecords(StagedBatch staged) {
-    return staged.unread() != null
-        || staged.untitled() != null
-        || staged.renamed() != null
-        || MistakenIds.mayBeExport(staged);
+    return staged.unread() != null || staged.untitled() != null || staged.renamed() != null;
   }
 
   /**
@@ -139,6 +134,14 @@ final class BatchCounter {
         refusal = lostTitle(untitled, before.batches());
         if (refusal == null) {
           refusal = MistakenIds.refusal(files, staged, unread, before.batches());
+        }
+        if (refusal == null && Boolean.FALSE.equals(staged.prefixedIds())) {
+          refusal =
+              BinaryIds.refusal(
+                  files,
+                  staged.batch(),
+                  before.binaryIds(),
+                  () -> allBatches(query.dataset(), query.source()));
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -185,7 +188,11 @@ final class BatchCounter {
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
         boolean mustKnow =
-            (mayRename || !untitled.isEmpty() || MistakenIds.mayBeExport(staged))
+            (mayRename
+                    || !untitled.isEmpty()
+                    || unread.doubled() != null
+                    || staged.batch().binaryIds() != null
+                    || !before.binaryIds().isEmpty())
                 && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
@@ -319,6 +326,11 @@ final class BatchCounter {
     }
   }
 
+  private Snapshot allBatches(String dataset, @Nullable String source) {
+    CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
+    return Objects.requireNonNull(metadata.query(query).batches());
+  }
+
   private boolean mistakesOlderRow(StagedBatch staged) {
     Batch batch = staged.batch();
     return Objects.requireNonNull(metadata.query(query(staged, true)).batches()).batches().stream()
@@ -404,8 +416,7 @@ final class BatchCounter {
   /** Whether the id's record has a title now, as far as that can be read. */
   boolean hasTitle(String dataset, @Nullable String source, String id) {
     try {
-      CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
-      return StoredTitles.has(files, Objects.requireNonNull(metadata.query(query).batches()), id);
+      return StoredTitles.has(files, allBatches(dataset, source), id);
     } catch (Failure _) {
       // A file may have gone with its batch. The confirmation looks again.
       return false;

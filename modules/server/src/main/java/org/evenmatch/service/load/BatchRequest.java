@@ -186,7 +186,10 @@ record BatchRequest(
       input.read(sink, fingerprint);
       gaps.finish();
       batch =
-          writer.finish(options.source(), replacement != null).withMarcReader(sink.marcReader());
+          writer
+              .finish(options.source(), replacement != null)
+              .withMarcReader(sink.marcReader())
+              .withBinaryIds(sink.binaryIds());
       batch =
           batch.withNotes(
               batch.ends(),
@@ -211,7 +214,12 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        stored.saveUnread(upload, batch, gaps, sink),
+        stored.saveUnread(
+            upload,
+            batch,
+            gaps,
+            sink,
+            options.prefixedIds() ? List.of() : writer.doubledIds(options.source())),
         gaps.damage(),
         null,
         sink.lossyOriginals(),

@@ -142,7 +142,8 @@ final class GroupCounter {
         held == null || Objects.equals(info.held(), 0L)
             ? null
             : new HeldCount(held.hold(), info.held()),
-        false);
+        false,
+        before.binaryIds());
   }
 
   /** The batches that may add or end one of a load's ids. */

@@ -13,10 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class MistakenIds {
   private MistakenIds() {}
 
-  static boolean mayBeExport(StagedBatch staged) {
-    return Boolean.FALSE.equals(staged.prefixedIds()) && SourcePrefixes.mayBeExport(staged.batch());
-  }
-
   /** The batch's refusal, or null. The source's batches are needed only if there is a doubt. */
   static @Nullable String refusal(
       FileSource files,
@@ -25,8 +21,9 @@ final class MistakenIds {
       @Nullable Snapshot before) {
     Batch batch = staged.batch();
     String refusal =
-        mayBeExport(staged)
-            ? SourcePrefixes.refusalOfExport(files, batch, Objects.requireNonNull(before))
+        unread.doubled() != null
+            ? SourcePrefixes.refusalOfExport(
+                files, unread.doubled(), Objects.requireNonNull(before))
             : null;
     return refusal == null && unread.rounded() != null
         ? RoundedIds.refusal(

@@ -133,7 +133,7 @@ final class SmallLoads {
       throw refused.failure;
     }
     if (staged.batch().rows() + staged.batch().deletions() != ids.size()
-        || MistakenIds.mayBeExport(staged)) {
+        || staged.batch().binaryIds() != null) {
       throw notSmall();
     }
     byte[] bytes = pack.finish();

@@ -46,6 +46,7 @@ final class StoredVersions {
    * @param enclosedIds see {@link DumpGaps#enclosedIds}
    * @param untitled ids of MARC records without a title, which must replace none that has one
    * @param rounded see {@link RoundedIds#suspects}
+   * @param doubled see {@link BatchWriter#doubledIds}
    */
   @JsonIgnoreProperties({"harmless", "usualFlaws"}) // Format 7 stored these.
   record Unread(
@@ -53,7 +54,8 @@ final class StoredVersions {
       @JsonAlias("idless") @Nullable List<Map<String, Object>> flaws,
       long @Nullable [] enclosedIds,
       @Nullable List<String> untitled,
-      @Nullable List<String> rounded) {
+      @Nullable List<String> rounded,
+      @Nullable List<String> doubled) {
 
     DumpSigns signsOf(StagedBatch staged) {
       StagedBatch.DumpFacts facts = staged.dumpFacts();
@@ -82,13 +84,15 @@ final class StoredVersions {
   }
 
   /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
-  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps, LoadSink sink) {
+  @Nullable FileRef saveUnread(
+      Upload upload, Batch dump, DumpGaps gaps, LoadSink sink, List<String> doubled) {
     List<String> untitled = sink.untitled();
     List<String> rounded = RoundedIds.suspects(sink.doubtedIds());
     List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
 
     long[] enclosed = gaps.enclosedIds();
-    if (Stream.of(ids, untitled, rounded).allMatch(List::isEmpty) && enclosed.length == 0) {
+    if (Stream.of(ids, untitled, rounded, doubled).allMatch(List::isEmpty)
+        && enclosed.length == 0) {
       return null;
     }
     byte[] bytes =
@@ -98,14 +102,15 @@ final class StoredVersions {
                 null,
                 enclosed.length == 0 ? null : enclosed,
                 untitled,
-                rounded.isEmpty() ? null : rounded));
+                rounded.isEmpty() ? null : rounded,
+                doubled.isEmpty() ? null : doubled));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
   Unread unread(StagedBatch staged) {
     FileRef file = staged.unread();
     return file == null
-        ? new Unread(List.of(), null, null, null, null)
+        ? new Unread(List.of(), null, null, null, null, null)
         : Wire.decode(storage.files().read(file), Unread.class);
   }
 

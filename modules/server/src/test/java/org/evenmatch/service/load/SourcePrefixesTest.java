@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.Test;
@@ -91,7 +90,6 @@ class SourcePrefixesTest extends DatasetsFixture {
   }
 
   @Test
-  @KnownIssue(value = "only a batch's lowest and highest id show an export", failsAt = "refusal")
   void anExportWithNewIdsAroundItsOwnIsRefusedToo() throws IOException {
     plainly(datasets, "crm", false, "1,a\n");
     assertThat(catchThrowable(() -> plainly(datasets, "crm", false, "2,new\ncrm:1,a\nz,new\n")))

@@ -3,13 +3,11 @@ package org.evenmatch.service.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
@@ -17,7 +15,7 @@ import org.evenmatch.format.marc.MarcOriginal;
 import org.junit.jupiter.api.Test;
 
 /** Bytes that could be meant in two ways get the reading that the manual states, or are refused. */
-class StatedReadingsTest extends DatasetsFixture {
+class StatedReadingsTest extends NightsFixture {
   @Test
   void strayQuotesJoinNoNewRows() {
     assertThatThrownBy(() -> loadAll(file("a.csv", "id,v,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n")))
@@ -37,13 +35,37 @@ class StatedReadingsTest extends DatasetsFixture {
   }
 
   @Test
-  @KnownIssue(value = "a text replaces the binary id that it spells", failsAt = "refusal")
   void aTextIsNotTheBinaryIdThatItSpells() throws IOException {
-    try (InputStream raw = Loaded.class.getResourceAsStream("binary-id-raw.parquet")) {
-      loadAll(new Datasets.File("a.parquet", raw));
+    loadAll(binary());
+    for (int i = 0; i < 30; i++) {
+      assertThatThrownBy(() -> loadAll(csv("id,v\n0041,other\n").next()))
+          .hasMessageContainingAll("0041", "two ids could become one");
+      loadAll(csv("id,v\nx" + i + ",other\n").next());
+      compact();
     }
-    Throwable refusal = catchThrowable(() -> load(null, false, "0041,other\n"));
-    assertThat(refusal).as("refusal").isNotNull();
+    loadAll(binary());
+    ReadOptions stated = ReadOptions.DEFAULT.withPrefixedIds(true);
+    assertThat(
+            datasets.load("d", caller("e"), stated, null, csv("id,v\n0041,w\n"), null).replaced())
+        .isOne();
+  }
+
+  @Test
+  void norIsABinaryIdTheTextThatSpellsIt() throws IOException {
+    load(null, false, "0041,other\n");
+    assertThatThrownBy(() -> loadAll(binary())).hasMessageContaining("two ids could become one");
+  }
+
+  @Test
+  void norAreTheyOneWithinABatch() throws IOException {
+    String others = "id,v\na,v\nb,v\nc,v\n0041,v\n";
+    assertThatThrownBy(() -> loadAll(csv(others).next(), binary()))
+        .hasMessageContaining("two ids could become one");
+  }
+
+  private static Datasets.File binary() {
+    return new Datasets.File(
+        "a.parquet", Loaded.class.getResourceAsStream("binary-id-raw.parquet"));
   }
 
   @Test

@@ -34,7 +34,7 @@ class StoredVersionsTest extends DatasetsFixture {
     BatchReceipt receipt = dump(spoiled);
     assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
     assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
-    assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
+    assertThat(counts(receipt)).containsExactly(0L, 2L, 1L, 3L);
     assertThatThrownBy(() -> dump("1,é\n")).hasMessageContaining("all 1 records");
   }
 
