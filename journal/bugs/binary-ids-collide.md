@@ -14,10 +14,17 @@
 
 **What I rejected.** Another spelling would change the ids that are stored. A later batch names the record by that spelling, as a deletion must.
 
-**Still open.** The text `0041` in a column of text, or in a later batch, replaces the record with the bytes `00 41` (`StatedReadingsTest.aTextIsNotTheBinaryIdThatItSpells`).
-Those are [the very bytes of a change](inputs-that-cannot-be-told-apart.md) to that record. No other spelling helps: whatever text an export gives as the id, a table can hold it too.
+## Across batches
 
-A refusal across batches was designed, but not built. No batch records that its ids were bytes, so that fact would have to pass through each compaction, renaming and hold, and earlier batches would lack it.
-It would also refuse a source's own export, and every change from a database that writes its binary ids in hexadecimal, unless a new option let them pass.
+The text `0041` in a column of text, or in a later batch, still replaced the record with the bytes `00 41`. Those are [the very bytes of a change](inputs-that-cannot-be-told-apart.md) to that record, so the caller must say which is meant.
+
+**Fix.** A batch notes the lengths of its binary ids, and a merge unites them. At each length, a source's hexadecimal ids are all bytes or all text (`BinaryIds`).
+`--prefixed-ids` already says that ids are written as in an export, so it lifts the refusal. A dump ends all earlier records, and is not checked.
+
+**Test.** `StatedReadingsTest.aTextIsNotTheBinaryIdThatItSpells` and the two tests after it.
+
+**Cost.** Other sources pay nothing. A source's first binary ids make it read its stored ids once, and a load of text into it reads its own. Batches of earlier releases noted no lengths, so they are guarded only after the source's next load of binary ids.
+
+**Not chosen.** Refusing only an id that replaces one of the other kind. After a merge, that needs a mark on each row.
 
 **What failed.** The first fix judged each row group alone. Other nodes read row groups too, so the lengths now travel in the reader's state, and are judged at each file's end.

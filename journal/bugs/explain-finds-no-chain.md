@@ -26,7 +26,7 @@ The search passes over the members of the forest's largest tree, as every match 
 **Tests.** `EntityRulesTest.theEndsOfAChainOfOverAPageOfMembersAreExplainedByIt`, `EntityExplainerTest` and `MatchChainsTest`.
 
 **Cost.** Tables of over 1 MiB need room on the node's disk, and a full disk refuses the request. A search that gave up at 100,000 members now goes on.
-An answer is held on the heap, so a chain of over 12 MiB, about 175,000 steps with short ids, is followed but not listed. The entities and the forbidden pair are still given.
+An answer is held on the heap, so a chain of over 12 MiB, about 175,000 steps with short ids, is listed only so far. Explaining its last record gives the rest (`EntityExplainerTest.anOverrideIsNamedThoughTheChainIsTooLongForAnAnswer`). At first, none of it was listed.
 
 **What failed.** Lifting the limit on the heap: a chain of 100,500 records passed in 24 MiB, one of 300,000 needed 64, and one of a million 192.
 Holding hashes in place of ids only moves the limit. A search that keeps only its frontier needs a look-up for each step of the chain, which is too slow.

@@ -13,3 +13,5 @@ A large group's members are also read twice, where they were read three times.
 **Test.** `EntityExplainerTest.twoHugeEntitiesAreExplainedWithoutScoringAllTheirPairs`.
 
 **Cost.** A lone pair deep in two entities of over 30,000 records each may go unnamed. Finding it always would take a run on all workers, or storing the pair with the entities.
+
+**Still open.** Neither was built. `EntityExplainerTest.aLonePairDeepInTwoHugeEntitiesIsNamed` is a known issue.

@@ -12,4 +12,7 @@
 
 **Test.** `SourcePrefixesTest.anExportDoesNotDoubleItsSource` and `aSourcesOwnIdsMayStartWithItsName`; `SmallLoadsTest.aSmallExportDoesNotDoubleItsSource`. The first fix missed the path of small loads, which only the real cluster showed.
 
-**Cost.** Only a batch whose lowest or highest id has the prefix twice is checked, by up to 200 look-ups, and it shares no log entry with other small loads. So an export passes if rows without the prefix were added, and their ids sort both before and behind it.
+**What failed.** Checking only a batch whose lowest or highest id has the prefix twice. An export passed if new ids sorted around its own (`anExportWithNewIdsAroundItsOwnIsRefusedToo`).
+Each chunk now reports a sample of such ids while it is stored.
+
+**Cost.** One byte of each id is compared. A batch with such ids is checked by up to 200 look-ups, and shares no log entry with other small loads.

@@ -1,4 +1,4 @@
-# Without labels, `train` took households for matches (open for `suggest`)
+# Without labels, `train` took households for matches
 
 **Found by** [the trials of training](../training.md).
 
@@ -18,4 +18,5 @@ A tester found that it also refused a file which fixes their `else` at 0 or more
 
 **Cost.** The second input needs that mark.
 
-**Still open.** `suggest`, and `dedupe` without a job file, only warn. Their users have no file to mark, so a refusal would leave the ordinary second input with labels as its only way. It needs an option that states the fact. `EngineSuggestTest.householdsWithoutDuplicatesAreRefused` is a known issue.
+**`suggest` and `dedupe`** at first only warned, as their users have no file to mark. They now refuse too, and name the columns. `--may-change COLUMN` states the fact, and writes the mark (`EngineSuggestTest.householdsWithoutDuplicatesAreRefused`).
+So a table whose duplicates differ in a compared column, such as the clerk who entered them, needs that option.

@@ -9,3 +9,5 @@
 **Fix.** It is written as its day. A `Timestamp` and a plain `Date` are instants, and stay so.
 
 **Test.** `EngineTest.aDateFromJdbcIsItsDay`.
+
+A tester later saw a `Timestamp` of 1500 move by ten days, as it counts Julian years. Before 1582 its day and time are now kept (`soDoesOneOf1500ItsDay`).

@@ -16,6 +16,8 @@
 | Books a year apart | They lose 40, and do not gain 4. | 4,685, 1 |
 | "Vol. 2, Civil War" and "Vol. 2, American Civil War" | A volume's name is not compared. | 4,746, 9 |
 
+The series [has since been mended](preset-joins-papers-of-a-series.md).
+
 **Why they stay.** None is a wrong rule. The first, second and sixth rows lose from 7 to 94 true pairs for each false one that they remove. The third to fifth lose true pairs and remove none, so precision falls.
 A second reprint may also be one of the third edition.
 

@@ -1,4 +1,4 @@
-# The preset left out pairs of a long set (partly open)
+# The preset left out pairs of a long set
 
 **Found by** a tester.
 
@@ -12,5 +12,13 @@
 
 **Cost.** Only a field of over 100,000 bytes is read differently.
 
-**Still open.** Titles and names beyond 100,000 bytes give no keys, and the warning names no record. Reading them whole would bring back the full heap, and compare two long lists value by value.
-Keys from the whole field beside comparisons of the cut one were weighed, and not built. `Preparer.comparedAs` lets a job rely on a key's field and a compared one having the same values. `aListThatIsMeasuredGivesAllItsKeys` is a known issue.
+## Titles and names
+
+They gave no keys beyond 100,000 bytes either. Reading them whole would bring back the full heap, and compare two long lists value by value.
+
+**Fix.** `LateKeys` derives the keys of each further 100,000 bytes of such a list in turn. Comparisons still read the first 100,000.
+A key's field and a compared one can therefore differ, so `KeyPrefixes` and `SettledLists` check that the compared field has the key's value.
+
+**Test.** `TruncatedRecordsTest.aListThatIsMeasuredGivesAllItsKeys` and `lateKeysLeaveTheComparedValuesAsTheyAre`.
+
+**Cost.** A record's first key is compared with its fields once. The limits on joined values and on a rule's keys stay, and the warning still names no record.

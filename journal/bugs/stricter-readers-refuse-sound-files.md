@@ -11,6 +11,6 @@ archive with a note such as `about.md`.
 **Fix.** Text may follow a zip, but no control character, which a second zip has in its first four bytes. The first character
 of wide XML gives its encoding. A `.md` file is also a note if it starts with a heading, a list, an image, bold text or a sentence.
 
-**Test.** `ArchivesTest.aNoteInMarkdownIsLeftOutUnderAnyName`; `MarcXmlTest.wideTextIsReadUnderAnyName`.
+**Test.** `MarcXmlTest.wideTextIsReadUnderAnyName`.
 
-**Cost.** A plain table of under 64 KiB that `cat` put behind a zip was such text, and was ignored. So other text than a web page [is refused again](table-behind-a-zip-vanishes.md).
+**Cost.** A plain table of under 64 KiB that `cat` put behind a zip was such text, and was ignored. So such text [is refused again](table-behind-a-zip-vanishes.md), and so is [Markdown under other names](table-named-like-markdown-vanishes.md).

@@ -6,8 +6,10 @@
 
 **Cause.** Text behind a zip was ignored, [since web servers append some](stricter-readers-refuse-sound-files.md).
 
-**Fix.** Only zeros, white space, DOS's end mark and [a whole page of HTML](new-checks-refuse-sound-input.md) may follow a zip.
+**Fix.** Only zeros, white space and DOS's end mark may follow a zip.
 
-**Test.** `ArchivesTest.onlyPaddingOrAWebPageMayFollowAZip`.
+**What failed.** [A page of HTML](new-checks-refuse-sound-input.md) was let through for a while. A tester then put a table between two pages, and it vanished. Any text can stand inside a page too, so the exception went.
 
-**Cost.** A download with other appended text must be cut or unpacked first.
+**Test.** `ArchivesTest.onlyPaddingMayFollowAZip`.
+
+**Cost.** A download with appended text must be cut or unpacked first.

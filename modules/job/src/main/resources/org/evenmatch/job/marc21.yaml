@@ -395,7 +395,7 @@ compare:
     else: -45
   - field: series_number
     levels:
-      - {token_overlap: 1, weight: 0}
+      - {token_overlap: 0.9, weight: 0}                       # a long set's ten or more numbers may have a slip
     else: -22
   - field: documents
     levels:

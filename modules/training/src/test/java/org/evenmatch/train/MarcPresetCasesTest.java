@@ -1,5 +1,6 @@
 package org.evenmatch.train;
 
+import org.evenmatch.base.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.train.LookAlikes.keys;
@@ -110,6 +111,14 @@ class MarcPresetCasesTest {
   void theLookAlikesThatTheManualListsAsErrorsMatch(String one, String other, String both)
       throws IOException {
     assertThat(scoreOfChanged(one, other, both)).isNotNegative();
+  }
+
+  @Test
+  @KnownIssue(value = "the first year of any imprint counts", failsAt = "the year")
+  void aCopyrightDateDoesNotHideTheYearOfPublication() throws IOException {
+    List<String> fields = changed(BOOK, "a -008|-260|264/_4 $c©1998|264/_1 $c2004.");
+    Column years = load(MarcSamples.utf8(record("7", fields)), "s", false).field("year");
+    assertThat(years.text(0)).as("the year").isEqualTo("2004");
   }
 
   @Test
