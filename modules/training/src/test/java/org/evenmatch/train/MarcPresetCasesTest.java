@@ -1,6 +1,5 @@
 package org.evenmatch.train;
 
-import org.evenmatch.base.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.train.LookAlikes.keys;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.job.Comparison;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -17,7 +17,6 @@ import org.evenmatch.dataset.dump.LostFields;
 import org.evenmatch.dataset.legacy.UncheckedRows;
 import org.evenmatch.dataset.rename.RenamedSource;
 import org.evenmatch.dataset.write.BatchEffect;
-import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
@@ -113,12 +112,8 @@ final class BatchCounter {
     CurrentBatches.Answer before = answer;
     boolean mayRename = Renamer.mayNameFormerIds(staged.batch());
     StoredVersions.Unread unread = stored.unread(staged);
-
-    List<String> untitled =
-        Stream.of(staged.untitled(), unread.untitled())
-            .filter(Objects::nonNull)
-            .flatMap(List::stream)
-            .toList();
+    List<String> untitled = unread.untitledOf(staged);
+    Supplier<Snapshot> all = () -> allBatches(query.dataset(), query.source());
     while (true) {
       Batch batch = null;
       BatchEffect effect = null;
@@ -133,15 +128,7 @@ final class BatchCounter {
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
         if (refusal == null) {
-          refusal = MistakenIds.refusal(files, staged, unread, before.batches());
-        }
-        if (refusal == null && Boolean.FALSE.equals(staged.prefixedIds())) {
-          refusal =
-              BinaryIds.refusal(
-                  files,
-                  staged.batch(),
-                  before.binaryIds(),
-                  () -> allBatches(query.dataset(), query.source()));
+          refusal = MistakenIds.refusal(files, staged, unread, before, all);
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -187,13 +174,9 @@ final class BatchCounter {
           continue;
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
-        boolean mustKnow =
-            (mayRename
-                    || !untitled.isEmpty()
-                    || unread.doubled() != null
-                    || staged.batch().binaryIds() != null
-                    || !before.binaryIds().isEmpty())
-                && failure.kind() != Failure.Kind.DAMAGED;
+        boolean reads =
+            mayRename || !untitled.isEmpty() || MistakenIds.doubts(staged, unread, before);
+        boolean mustKnow = reads && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
         }

@@ -57,6 +57,13 @@ final class StoredVersions {
       @Nullable List<String> rounded,
       @Nullable List<String> doubled) {
 
+    List<String> untitledOf(StagedBatch staged) {
+      return Stream.of(staged.untitled(), untitled)
+          .filter(Objects::nonNull)
+          .flatMap(List::stream)
+          .toList();
+    }
+
     DumpSigns signsOf(StagedBatch staged) {
       StagedBatch.DumpFacts facts = staged.dumpFacts();
       return new DumpSigns(
