@@ -8,4 +8,4 @@
 
 **Why it is open.** The change is small, but `year` is part of `fingerprint`. Both would need an entry in `MarcRevisions`, and then every stored MARC source must be loaded again before it is compared with a new one. No code was tried.
 
-**Test.** `MarcPresetCasesTest.aCopyrightDateDoesNotHideTheYearOfPublication`, a known issue.
+**Test.** `MarcPresetCasesTest.aCorrectedYearCountsHoweverItIsSpelled`, a known issue.

@@ -115,8 +115,8 @@ class MarcPresetCasesTest {
 
   @Test
   @KnownIssue(value = "the first year of any imprint counts", failsAt = "the year")
-  void aCopyrightDateDoesNotHideTheYearOfPublication() throws IOException {
-    List<String> fields = changed(BOOK, "a -008|-260|264/_4 $c©1998|264/_1 $c2004.");
+  void aCorrectedYearCountsHoweverItIsSpelled() throws IOException {
+    List<String> fields = changed(BOOK, "a -008|260 $c2003 [ie.2004]");
     Column years = load(MarcSamples.utf8(record("7", fields)), "s", false).field("year");
     assertThat(years.text(0)).as("the year").isEqualTo("2004");
   }
