@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -83,10 +83,7 @@ final class BatchCounter {
     return new CurrentBatches(
         staged.upload().dataset(),
         batch.source(),
-        batch.replaces()
-                || staged.unread() != null
-                || staged.renamed() != null
-                || MistakenIds.mayBeExport(staged)
+        batch.replaces() || staged.unread() != null || staged.renamed() != null
             ? null
             : batch.ids(),
         needed || readsStoredRecords(staged) || Renamer.mayNameFormerIds(batch)
@@ -96,10 +93,7 @@ final class BatchCounter {
 
   /** Whether what the batch stores, or its refusal, depends on the stored records. */
   static boolean readsStoredRecords(StagedBatch staged) {
-    return staged.unread() != null
-        || staged.untitled() != null
-        || staged.renamed() != null
-        || MistakenIds.mayBeExport(staged);
+    return staged.unread() != null || staged.untitled() != null || staged.renamed() != null;
   }
 
   /**
@@ -118,12 +112,8 @@ final class BatchCounter {
     CurrentBatches.Answer before = answer;
     boolean mayRename = Renamer.mayNameFormerIds(staged.batch());
     StoredVersions.Unread unread = stored.unread(staged);
-
-    List<String> untitled =
-        Stream.of(staged.untitled(), unread.untitled())
-            .filter(Objects::nonNull)
-            .flatMap(List::stream)
-            .toList();
+    List<String> untitled = unread.untitledOf(staged);
+    Supplier<Snapshot> all = () -> allBatches(query.dataset(), query.source());
     while (true) {
       Batch batch = null;
       BatchEffect effect = null;
@@ -138,7 +128,7 @@ final class BatchCounter {
                 staged, unread.ids(), renamed == null ? before.batches() : renamed.batches());
         refusal = lostTitle(untitled, before.batches());
         if (refusal == null) {
-          refusal = MistakenIds.refusal(files, staged, unread, before.batches());
+          refusal = MistakenIds.refusal(files, staged, unread, before, all);
         }
         Function<@Nullable RenamedSource, Pass> pass =
             passes(staged, unread, before.batches(), batch, needed, held, unknown);
@@ -184,9 +174,9 @@ final class BatchCounter {
           continue;
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
-        boolean mustKnow =
-            (mayRename || !untitled.isEmpty() || MistakenIds.mayBeExport(staged))
-                && failure.kind() != Failure.Kind.DAMAGED;
+        boolean reads =
+            mayRename || !untitled.isEmpty() || MistakenIds.doubts(staged, unread, before);
+        boolean mustKnow = reads && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || mustKnow) {
           throw failure;
         }
@@ -319,6 +309,11 @@ final class BatchCounter {
     }
   }
 
+  private Snapshot allBatches(String dataset, @Nullable String source) {
+    CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
+    return Objects.requireNonNull(metadata.query(query).batches());
+  }
+
   private boolean mistakesOlderRow(StagedBatch staged) {
     Batch batch = staged.batch();
     return Objects.requireNonNull(metadata.query(query(staged, true)).batches()).batches().stream()
@@ -404,8 +399,7 @@ final class BatchCounter {
   /** Whether the id's record has a title now, as far as that can be read. */
   boolean hasTitle(String dataset, @Nullable String source, String id) {
     try {
-      CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
-      return StoredTitles.has(files, Objects.requireNonNull(metadata.query(query).batches()), id);
+      return StoredTitles.has(files, allBatches(dataset, source), id);
     } catch (Failure _) {
       // A file may have gone with its batch. The confirmation looks again.
       return false;
