@@ -69,4 +69,5 @@ Entries:
 [python-takes-digits-for-ids](../python-takes-digits-for-ids.md),
 [find-fails-within-its-limit](../find-fails-within-its-limit.md),
 [lost-connection-hangs-a-command](../lost-connection-hangs-a-command.md),
-[suspended-command-does-not-retry](../suspended-command-does-not-retry.md).
+[suspended-command-does-not-retry](../suspended-command-does-not-retry.md),
+[python-program-aborts-at-its-end](../python-program-aborts-at-its-end.md).

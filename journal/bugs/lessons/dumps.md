@@ -78,4 +78,5 @@ Entries:
 [new-record-hides-a-slipped-one](../new-record-hides-a-slipped-one.md),
 [packed-dump-counts-as-another](../packed-dump-counts-as-another.md),
 [saved-harvest-loses-a-slipped-record](../saved-harvest-loses-a-slipped-record.md),
-[sync-loses-a-slipped-record-of-saved-pages](../sync-loses-a-slipped-record-of-saved-pages.md).
+[sync-loses-a-slipped-record-of-saved-pages](../sync-loses-a-slipped-record-of-saved-pages.md),
+[kept-reject-counts-as-replaced](../kept-reject-counts-as-replaced.md).

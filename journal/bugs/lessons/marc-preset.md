@@ -50,4 +50,6 @@ Entries:
 [word-before-the-years-is-a-veto](../word-before-the-years-is-a-veto.md),
 [preset-errors-that-are-rates](../preset-errors-that-are-rates.md),
 [preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md),
-[preset-omits-pairs-of-a-long-set](../preset-omits-pairs-of-a-long-set.md).
+[preset-omits-pairs-of-a-long-set](../preset-omits-pairs-of-a-long-set.md),
+[preset-joins-papers-of-a-series](../preset-joins-papers-of-a-series.md),
+[imprint-gives-a-wrong-year](../imprint-gives-a-wrong-year.md).

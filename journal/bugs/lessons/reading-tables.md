@@ -76,4 +76,6 @@ Entries:
 [hadoop-lz4-pages-misread](../hadoop-lz4-pages-misread.md),
 [unfinished-bucket-folder-loads](../unfinished-bucket-folder-loads.md),
 [spark-legacy-dates-shift](../spark-legacy-dates-shift.md),
-[encoding-names-mean-other-tables](../encoding-names-mean-other-tables.md).
+[encoding-names-mean-other-tables](../encoding-names-mean-other-tables.md),
+[table-named-like-markdown-vanishes](../table-named-like-markdown-vanishes.md),
+[iceberg-files-load-deleted-rows](../iceberg-files-load-deleted-rows.md).
