@@ -12,7 +12,7 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | Libraries return part of a damaged file without an error. Check that its structure accounts for all its bytes. | `ZipDirectory`, `ParquetFile` |
 | An input that changes while it is read fails its load. | `WatchedFile` |
 | Text that a reader does not expect is kept, or makes its record unreadable. It is never skipped. | `MarcRecord`, which all four MARC readers build |
-| Damage can hide any record, so a doubtful dump removes nothing by itself. | `DumpSigns`, `CutSigns`, `LackingRecords` |
+| Damage can hide any record, so a doubtful dump removes nothing by itself. | `DumpSigns`, `LackingRecords` |
 | A name that an id happens to have does not put its record into a source. | `SourcePrefixes` |
 | One name of an encoding means one table, and one class decides which files a load leaves out. | `Encodings`, `SideFiles` |
 

@@ -235,12 +235,6 @@ public record Batch(
         lengths.isEmpty() || rows == 0 ? null : lengths);
   }
 
-  /** How many of its first segments have the records that its source's last dump brought. */
-  public int dumpSegments() {
-    Integer merged = fileEnds().dumpSegments();
-    return merged != null ? merged : replaces ? segments.size() : 0;
-  }
-
   /** Its {@link #ends}, or the safe reading of an older batch. */
   public FileEnds fileEnds() {
     if (ends != null) {

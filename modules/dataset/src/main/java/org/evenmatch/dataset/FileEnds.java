@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
@@ -24,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  * @param few all of them, unless they are in a file, which a small load must not pay for; null if
  *     they are not known
  * @param many a file with a version byte (1) and 8 bytes for each
- * @param dumpSegments the {@link Batch#dumpSegments} of a merged batch that has part of a dump
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record FileEnds(
-    @Nullable List<Long> few, @Nullable Part many, @Nullable Integer dumpSegments) {
-  public static final FileEnds NONE = new FileEnds(List.of(), null, null);
+public record FileEnds(@Nullable List<Long> few, @Nullable Part many) {
+  public static final FileEnds NONE = new FileEnds(List.of(), null);
 
   /** Any record may have ended a file, as nobody noted which, or the files were too many. */
-  public static final FileEnds ANY = new FileEnds(null, null, null);
+  public static final FileEnds ANY = new FileEnds(null, null);
 
   static final int MOST = 500_000;
   private static final int FEW = 8;
@@ -48,16 +48,11 @@ public record FileEnds(
         few == null || more == null
             ? null
             : Stream.concat(few.stream(), more.stream()).distinct().toList(),
-        many,
-        dumpSegments);
-  }
-
-  public FileEnds withDumpSegments(int count) {
-    return new FileEnds(few, many, count);
+        many);
   }
 
   FileEnds withParts(UnaryOperator<Part> move) {
-    return many == null ? this : new FileEnds(few, move.apply(many), dumpSegments);
+    return many == null ? this : new FileEnds(few, move.apply(many));
   }
 
   /** Gathers ends in bounded memory. */
@@ -101,17 +96,24 @@ public record FileEnds(
       return unknown ? null : new LongOpenHashSet(hashes);
     }
 
+    /** Tells whether the record with a hash may have ended a file. */
+    public LongPredicate toTest() {
+      long[] sorted = hashes.toLongArray();
+      Arrays.sort(sorted);
+      return unknown ? _ -> true : hash -> Arrays.binarySearch(sorted, hash) >= 0;
+    }
+
     public FileEnds store(FileSink sink) {
       if (unknown) {
         return ANY;
       }
       if (hashes.size() <= FEW) {
-        return new FileEnds(hashes, null, null);
+        return new FileEnds(hashes, null);
       }
       ByteWriter out = new ByteWriter(1 + Long.BYTES * hashes.size());
       out.writeByte(VERSION);
       hashes.longStream().forEach(out::writeLong);
-      return new FileEnds(List.of(), new Part(sink.save(out), null), null);
+      return new FileEnds(List.of(), new Part(sink.save(out), null));
     }
   }
 }

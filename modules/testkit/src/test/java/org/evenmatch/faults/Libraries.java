@@ -37,7 +37,6 @@ final class Libraries {
   private static final class Source {
     private final Set<String> ends = new HashSet<>();
     private final Set<String> held = new HashSet<>();
-    private final Set<String> loaded = new HashSet<>();
     private boolean hadDump;
 
     /** Returns those of the live ids that the change removes because it lacks them. */
@@ -47,32 +46,22 @@ final class Libraries {
       change.content().deleted().forEach(held::remove);
       if (change.kind() == Kind.LOAD && !hadDump) {
         ends.add(sent.getLast());
-      } else if (change.kind() == Kind.LOAD) {
-        loaded.addAll(sent);
       }
       if (change.kind() != Kind.REPLACE && change.kind() != Kind.DUMP) {
         return Set.of();
       }
       Set<String> lacking = new HashSet<>(live);
       sent.forEach(lacking::remove);
-      if (change.kind() == Kind.DUMP && looksUnfinished(sent.getLast(), live, lacking)) {
+      if (change.kind() == Kind.DUMP && !Collections.disjoint(lacking, ends)) {
         held.addAll(lacking);
       } else if (change.kind() == Kind.REPLACE || !bringsBack) {
         held.clear();
       }
       lacking.removeAll(held);
       hadDump = true;
-      loaded.clear();
       ends.clear();
       ends.add(sent.getLast());
       return lacking;
-    }
-
-    private boolean looksUnfinished(String last, Set<String> live, Set<String> lacking) {
-      boolean endsElsewhere = live.contains(last) && !ends.contains(last);
-      return !Collections.disjoint(lacking, ends)
-          || (endsElsewhere && !live.containsAll(ends))
-          || (endsElsewhere && loaded.contains(last) && !Collections.disjoint(lacking, loaded));
     }
   }
 

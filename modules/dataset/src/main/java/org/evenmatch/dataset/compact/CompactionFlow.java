@@ -8,10 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
@@ -26,7 +24,6 @@ import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.dataset.read.Placement;
 import org.evenmatch.dataset.segment.Packer;
 import org.evenmatch.dataset.segment.Part;
-import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.dataset.write.BinaryIds;
 import org.evenmatch.files.FileRef;
@@ -124,11 +121,6 @@ public final class CompactionFlow implements Flow {
             merge.inputs().stream()
                 .filter(input -> !live.get(input).isEmpty())
                 .map(plan.batches()::get));
-    Set<Part> dumped =
-        inputs.stream()
-            .flatMap(input -> input.segments().stream().limit(input.dumpSegments()))
-            .map(Segment::part)
-            .collect(Collectors.toSet());
     List<MergeBatches.Output> outputs = new ArrayList<>();
     for (int i = 0, run = 1 - slices; i < slices || run < runs.size(); i++, run++) {
       SnapshotPart rows =
@@ -138,10 +130,6 @@ public final class CompactionFlow implements Flow {
           new MergeBatches.Output(
               like(inputs, i == 0).withMarcReader(reader),
               rows,
-              (int)
-                  rows.pieces().stream()
-                      .takeWhile(piece -> dumped.contains(piece.segment().part()))
-                      .count(),
               deletes ? deletions(merge, HashRange.slice(i, slices)) : null,
               (int) (rows.rows() + (deletes ? deletions / slices : 0)),
               i == 0 ? ends(inputs) : List.of(),

@@ -39,14 +39,12 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
    *
    * @param like gives the source, the fields, the reader, the dump's note, and in {@code ids} the
    *     range of the deletions
-   * @param dumpPieces how many of the first pieces of {@code rows} came with a dump
    * @param entries about how many rows and deletions it gets
    * @param ends those whose union it gets
    */
   record Output(
       Batch like,
       SnapshotPart rows,
-      int dumpPieces,
       @Nullable Deletions deletions,
       int entries,
       List<FileEnds> ends,
@@ -107,13 +105,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
 
     Batch write(Output output, TaskContext context, FileSource files) {
       ChunkJoiner joiner = new ChunkJoiner(this);
-      List<SnapshotPart.Piece> pieces = output.rows().pieces();
-      new SnapshotPart(pieces.subList(0, output.dumpPieces()))
-          .read(context, files, _ -> true, joiner::add);
-      joiner.flush();
-      int dumpSegments = segments.size();
-      new SnapshotPart(pieces.subList(output.dumpPieces(), pieces.size()))
-          .read(context, files, _ -> true, joiner::add);
+      output.rows().read(context, files, _ -> true, joiner::add);
       joiner.flush();
       if (output.deletions() != null) {
         carry(output.deletions(), files);
@@ -122,7 +114,6 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
       IndexMerge.run(spool, runs, HashRange.ALL, (id, _, at, _) -> index.add(id, at));
       FileEnds.Builder ends = new FileEnds.Builder();
       output.ends().forEach(each -> ends.addAll(each, context.files()));
-      FileEnds stored = ends.store(sink);
       return new Batch(
               like.source(),
               like.replaces(),
@@ -136,7 +127,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
               0,
               like.marcReader(),
               null,
-              like.replaces() || dumpSegments > 0 ? stored.withDumpSegments(dumpSegments) : stored,
+              ends.store(sink),
               like.dump(),
               null)
           .withBinaryIds(output.binaryIds());

@@ -62,7 +62,7 @@ public final class HeldRecords implements EffectCounter.Watcher {
   }
 
   @Override
-  public void met(int batch, int row, IdHash id, boolean byRecord) {
+  public void met(int batch, int row, boolean byRecord) {
     if (has(batch, row)) {
       (byRecord ? broughtBack : deleted).increment();
     }

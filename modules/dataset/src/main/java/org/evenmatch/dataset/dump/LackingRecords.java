@@ -1,6 +1,5 @@
 package org.evenmatch.dataset.dump;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.DumpNote;
 import org.evenmatch.dataset.FileEnds;
@@ -29,6 +29,8 @@ public final class LackingRecords implements EffectCounter.Watcher {
   private static final String ENCLOSED =
       "quotes enclose a line that could be the row of a lacking record; if it is a row, add --format plain-tsv, and if it is a value, --format quoted-csv";
   private static final String OTHER_SETS = "it is a harvest of other sets than last time";
+  private static final String LACKS_AN_END =
+      "it lacks a record that may have ended a file last time";
 
   /**
    * The lacking records that stay.
@@ -44,15 +46,13 @@ public final class LackingRecords implements EffectCounter.Watcher {
   private final DumpSigns signs;
   private final @Nullable Batch previous;
   private final HeldRecords held;
-
-  /** Null if the dump is known to be finished. */
-  private final @Nullable CutSigns cut;
-
+  private final LongPredicate endedAFile;
   private final LongAdder lacking = new LongAdder();
 
   /** The held records whose rows the dump seems to have, though unreadable. They stay held. */
   private final Set<Long> named = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean lacksAnEnd;
   private volatile boolean lacksAnEnclosed;
 
   /**
@@ -75,10 +75,9 @@ public final class LackingRecords implements EffectCounter.Watcher {
     previous = previousDump(before);
     held = renamed == null ? new HeldRecords(before) : new HeldRecords(renamed::isHeld);
     if (signs.whole() || signs.finished()) {
-      cut = null;
+      endedAFile = _ -> false;
     } else {
-      LongSet ends = renamed == null ? endsOf(before, files).toSet() : renamed.ends();
-      cut = new CutSigns(files, this.before, dump, ends);
+      endedAFile = renamed == null ? endsOf(before, files).toTest() : renamed::mayHaveEnded;
     }
   }
 
@@ -100,8 +99,8 @@ public final class LackingRecords implements EffectCounter.Watcher {
     lacking.increment();
     held.lacked(batch, row, id);
     // A held record was in no file of the previous dump, even if its ends are not known.
-    if (cut != null && !held.has(batch, row)) {
-      cut.lacked(batch, row, id.brief());
+    if (!held.has(batch, row) && endedAFile.test(id.brief())) {
+      lacksAnEnd = true;
     }
     if (signs.enclosed().test(id.brief())) {
       lacksAnEnclosed = true;
@@ -116,11 +115,8 @@ public final class LackingRecords implements EffectCounter.Watcher {
   }
 
   @Override
-  public void met(int batch, int row, IdHash id, boolean byRecord) {
-    held.met(batch, row, id, byRecord);
-    if (cut != null) {
-      cut.met(batch, row, id.brief());
-    }
+  public void met(int batch, int row, boolean byRecord) {
+    held.met(batch, row, byRecord);
   }
 
   /** What stays, once the dump has been counted, or null if it removes all that it lacks. */
@@ -173,7 +169,7 @@ public final class LackingRecords implements EffectCounter.Watcher {
         && !Objects.equals(sets(dump), sets(previous))) {
       return OTHER_SETS;
     }
-    return signs.unfinished() == null && cut != null ? cut.reason() : signs.unfinished();
+    return signs.unfinished() == null && lacksAnEnd ? LACKS_AN_END : signs.unfinished();
   }
 
   private boolean hasOtherBytes() {

@@ -92,9 +92,9 @@ public final class RenamedSource {
     return rows == null ? heldBefore.has(batch, row) : rows.get(row);
   }
 
-  /** The {@link IdHash#brief}s that the records which ended files now have, or null for any. */
-  public @Nullable LongSet ends() {
-    return ends;
+  /** Whether the record that now has an id with this {@link IdHash#brief} may have ended a file. */
+  public boolean mayHaveEnded(long hash) {
+    return ends == null || ends.contains(hash);
   }
 
   /** The hashes of the new ids of the records that ended files. */

@@ -47,7 +47,7 @@ public final class EffectCounter {
     default void lacked(int batch, int row, IdHash id) {}
 
     /** The batch has a record for the row's id, or else a deletion. */
-    default void met(int batch, int row, IdHash id, boolean byRecord) {}
+    default void met(int batch, int row, boolean byRecord) {}
 
     /** One of the batch's own rows has an id that is not live. */
     default void added(int row) {}
@@ -231,7 +231,7 @@ public final class EffectCounter {
         }
       } else if (latest) {
         if (wasLive) {
-          watcher.met(latestIndex, latestRow, id, row);
+          watcher.met(latestIndex, latestRow, row);
         } else if (row) {
           watcher.added(IndexFile.row(position));
         }

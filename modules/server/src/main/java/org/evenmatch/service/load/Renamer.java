@@ -64,8 +64,8 @@ final class Renamer {
     }
 
     @Override
-    public void met(int batch, int row, IdHash id, boolean byRecord) {
-      next.met(batch, row, id, byRecord);
+    public void met(int batch, int row, boolean byRecord) {
+      next.met(batch, row, byRecord);
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.export.LiveRecords;
 import org.evenmatch.dataset.export.LiveRecordsFlow;
@@ -56,38 +57,12 @@ class HeldRecordsTest extends NightsFixture {
   }
 
   @Test
-  void soDoesOneThatIsCutAfterItsLastRecordWasDeleted() throws IOException {
+  @KnownIssue(value = "only the previous dump's ends show a cut", failsAt = "removed")
+  void soDoesOneThatIsCutAmongTheRecordsOfLaterLoads() throws IOException {
     send(Replacement.DEFAULT, rows(0, 1000, "v"));
-    datasets.delete("d", caller("x"), SOURCE, files("ids", "999\n"));
+    send(null, rows(1000, 1090, "v"));
 
-    assertHolds(send(Replacement.DEFAULT, rows(0, 920, "v")), 79, "deleted");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDumpThatEndsWithTheRecordsOfLaterLoadsRemovesOthersAtOnce(boolean compacted)
-      throws IOException {
-    loadBehindADump(compacted);
-
-    assertThat(send(Replacement.DEFAULT, rows(5, 1090, "v")).removed()).isEqualTo(5);
-  }
-
-  private void loadBehindADump(boolean compacted) throws IOException {
-    send(Replacement.DEFAULT, rows(0, 1000, "v"));
-    for (int first = 1000; first < 1090; first += 3) {
-      send(null, rows(first, first + 3, "v") + rows(first - 900, first - 870, "w"));
-      if (compacted) {
-        compact();
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDumpThatIsCutAmongTheRecordsOfLaterLoadsHoldsTheRest(boolean compacted) throws IOException {
-    loadBehindADump(compacted);
-
-    assertHolds(send(Replacement.DEFAULT, rows(0, 1010, "v")), 80, "loaded since");
+    assertThat(send(Replacement.DEFAULT, rows(0, 1010, "v")).removed()).as("removed").isZero();
   }
 
   @Test
@@ -264,18 +239,10 @@ class HeldRecordsTest extends NightsFixture {
 
   /** The state of a source, as the manual's table has it. */
   private record Model(
-      Map<String, String> live,
-      Set<String> held,
-      Set<String> ends,
-      Set<String> loaded,
-      Set<String> bytes) {
+      Map<String, String> live, Set<String> held, Set<String> ends, Set<String> bytes) {
     Model copy() {
       return new Model(
-          new TreeMap<>(live),
-          new TreeSet<>(held),
-          new TreeSet<>(ends),
-          new TreeSet<>(loaded),
-          new TreeSet<>(bytes));
+          new TreeMap<>(live), new TreeSet<>(held), new TreeSet<>(ends), new TreeSet<>(bytes));
     }
   }
 
@@ -283,7 +250,7 @@ class HeldRecordsTest extends NightsFixture {
   @ValueSource(ints = {1, 2, 3, 4})
   void anyHistoryFollowsTheTable(int seed) throws IOException {
     Random random = new Random(seed);
-    Model now = new Model(Map.of(), Set.of(), Set.of(), Set.of(), Set.of());
+    Model now = new Model(Map.of(), Set.of(), Set.of(), Set.of());
     Model undone = null;
     List<String> lastDump = List.of();
     int holding = 0;
@@ -297,7 +264,6 @@ class HeldRecordsTest extends NightsFixture {
         Map<String, String> rows = rowsOf(texts);
         next.live.putAll(rows);
         next.held.removeAll(rows.keySet());
-        next.loaded.addAll(now.bytes.isEmpty() ? Set.of() : rows.keySet());
         next.ends.addAll(now.bytes.isEmpty() ? endsOf(texts) : Set.of());
         undone = now;
       } else if (choice == 3) {
@@ -346,15 +312,7 @@ class HeldRecordsTest extends NightsFixture {
     Set<String> lacking = new TreeSet<>(before.live.keySet());
     lacking.removeAll(rows.keySet());
     boolean damaged = texts.getFirst().startsWith(",");
-    Set<String> elsewhere = new TreeSet<>(endsOf(texts));
-    elsewhere.retainAll(before.live.keySet());
-    elsewhere.removeAll(before.ends);
-    boolean unfinished =
-        !whole
-            && (!Collections.disjoint(lacking, before.ends)
-                || (!Collections.disjoint(elsewhere, before.loaded)
-                    && !Collections.disjoint(lacking, before.loaded))
-                || (!elsewhere.isEmpty() && !before.live.keySet().containsAll(before.ends)));
+    boolean unfinished = !whole && !Collections.disjoint(lacking, before.ends);
     boolean confirms =
         !before.bytes.equals(Set.copyOf(texts))
             && !unfinished
@@ -362,7 +320,7 @@ class HeldRecordsTest extends NightsFixture {
     lacking.removeIf(
         id -> before.held.contains(id) ? confirms || (whole && !damaged) : !damaged && !unfinished);
     lacking.forEach(id -> rows.put(id, before.live.get(id)));
-    return new Model(rows, lacking, endsOf(texts), Set.of(), Set.copyOf(texts));
+    return new Model(rows, lacking, endsOf(texts), Set.copyOf(texts));
   }
 
   /** Two files with some of ten ids, which are too few for the limit on shrinking. */
