@@ -36,7 +36,7 @@ public record Revisions(SortedMap<String, Integer> byName) {
   private static final Map<String, Integer> RAISED =
       Map.ofEntries(
           // A long list gives all its keys, and one of identifiers is compared whole.
-          Map.entry(TRUNCATE, 2),
+          Map.entry(TRUNCATE, 3),
           // Ignores white space around a number.
           Map.entry("within", 2),
           // A single y fits no year of two digits.

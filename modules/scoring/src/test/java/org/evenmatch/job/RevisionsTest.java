@@ -103,6 +103,18 @@ class RevisionsTest {
     assertThat(before(job, "fold").reproduce(job.keysOnly())).isFalse();
   }
 
+  @Test
+  void aResultWithoutLateKeysIsNotBuiltOn() {
+    JobSpec job =
+        JobFile.parse(
+            "{dataset: d, oversized: truncate, blocking: [[a]],"
+                + " compare: [{field: a, levels: [{levenshtein: 1, weight: 1}]}]}");
+    Revisions stored =
+        Revisions.of(job, name -> name.equals(Revisions.TRUNCATE) ? 2 : Revisions.current(name));
+
+    assertThat(stored.reproduce(job.keysOnly())).isFalse();
+  }
+
   /** The revisions of a result that was made before one function's last change. */
   private static Revisions before(JobSpec job, String changed) {
     return Revisions.of(job, name -> Revisions.current(name) - (name.equals(changed) ? 1 : 0));
