@@ -19,4 +19,6 @@ A tester found that it also refused a file which fixes their `else` at 0 or more
 **Cost.** The second input needs that mark.
 
 **`suggest` and `dedupe`** at first only warned, as their users have no file to mark. They now refuse too, and name the columns. `--may-change COLUMN` states the fact, and writes the mark (`EngineSuggestTest.householdsWithoutDuplicatesAreRefused`).
-So a table whose duplicates differ in a compared column, such as the clerk who entered them, needs that option.
+That refusal [hit ordinary tables](dedupe-refuses-a-signup-date.md), so it now takes a column that is named like a forename, a birthday or a passport.
+
+**Open.** Households whose columns have other names get only the warning (`EngineSuggestTest.soAreThoseWhoseColumnsHaveOtherNames`, a known issue).

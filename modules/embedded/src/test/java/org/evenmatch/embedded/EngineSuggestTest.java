@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.train.Training;
@@ -40,6 +41,31 @@ class EngineSuggestTest extends TrainingFixture {
         .contains("may_change: true  # as you stated");
     assertThat(catchThrowable(() -> engine.suggest("people", null, List.of("bron"), null)))
         .hasMessageContaining("no column");
+  }
+
+  @Test
+  @KnownIssue(value = "only a column's name shows that it parts relatives", failsAt = "the refusal")
+  void soAreThoseWhoseColumnsHaveOtherNames() {
+    Map<String, String> names = Map.of("first", "etunimi", "born", "syntynyt");
+    add(null, renamed(withoutPassports(people.households(2000, 1, 0)), names));
+    add(null, renamed(withoutPassports(people.households(500, 4, 0)), names));
+
+    assertThat(catchThrowable(() -> engine.suggest("people", null, null)))
+        .as("the refusal")
+        .isNotNull();
+  }
+
+  @Test
+  void duplicatesMayDifferInWhenAndWhereTheyWereEntered() {
+    List<Map<String, String>> records = withoutPassports(people.households(1500, 1, 0.2));
+    for (Map<String, String> record : records) {
+      record.put("signup_date", LocalDate.ofEpochDay(random.nextInt(16_000, 20_000)).toString());
+      record.put("store_name", "store" + random.nextInt(12));
+    }
+    add(null, records);
+
+    assertThat(engine.suggest("people", null, null).warnings())
+        .anyMatch(warning -> warning.contains("disagree on 'signup_date"));
   }
 
   @Test
@@ -228,8 +254,7 @@ class EngineSuggestTest extends TrainingFixture {
     records.forEach(record -> record.putAll(Map.of("order", word(), "clerk", word())));
     add(null, records);
 
-    assertThat(engine.suggest("people", false, List.of("order", "clerk"), null).jobFile())
-        .doesNotContain(".known");
+    assertThat(engine.suggest("people", false, null).jobFile()).doesNotContain(".known");
   }
 
   @Test

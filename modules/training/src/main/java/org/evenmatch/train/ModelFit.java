@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -29,6 +30,12 @@ final class ModelFit {
 
   /** Entities whose expected F1 is lower get a warning. */
   private static final double UNCERTAIN = 0.75;
+
+  /** The names of columns that part relatives, and in which duplicates seldom disagree. */
+  private static final Pattern PERSONAL =
+      Pattern.compile(
+          "^(first|given|name)$|(first|given|fore|full|vor)[_-]?name|birth|geburt|passport"
+              + "|(?<![a-z])(born|dob|ssn)(?![a-z])");
 
   private final JobSpec job;
   private final JobText text;
@@ -224,14 +231,19 @@ final class ModelFit {
         Math.floor(Arrays.stream(vetoed).flatMapToDouble(Arrays::stream).max().orElseThrow()) + 1);
   }
 
-  /** Refuses matches that may be relatives, unless the job file says that the field may change. */
+  /**
+   * Refuses matches that may be relatives, unless the job file says that the field may change.
+   *
+   * @param suggested whether the program chose the comparisons. Then only personal columns count,
+   *     as an ordinary table has others in which duplicates differ, such as the day of entry.
+   */
   void requireNoRelatives(boolean suggested) {
     double[][] matching = count(p -> matches[p]);
     List<String> fields =
         IntStream.range(0, matching.length)
             .filter(c -> mayPartRelatives(c, matching[c]) && !text.allowsDisagreement(c))
             .mapToObj(this::field)
-            .flatMap(name -> suggested ? columnsOf(name) : Stream.of(name))
+            .flatMap(name -> suggested ? personalColumnsOf(name) : Stream.of(name))
             .distinct()
             .map(name -> "'" + name + "'")
             .toList();
@@ -246,9 +258,10 @@ final class ModelFit {
     }
   }
 
-  private Stream<String> columnsOf(String field) {
+  private Stream<String> personalColumnsOf(String field) {
     return DerivedField.closure(List.of(field), job.fields()).stream()
-        .filter(job.loadedFields()::contains);
+        .filter(job.loadedFields()::contains)
+        .filter(PERSONAL.asPredicate());
   }
 
   /** Whether most matches disagree in a comparison, given their counts by its levels. */

@@ -60,7 +60,7 @@ public final class Trainer {
   /**
    * Fits the job to a sample.
    *
-   * @param suggested whether the program wrote the job file, so that a refusal names its options
+   * @param suggested whether the program wrote the job file, so that no user chose its comparisons
    * @param heap is told how many bytes the fit needs in all, before it takes them, and may refuse
    */
   public Training fit(
