@@ -44,6 +44,7 @@ final class RetryPlacement {
             Comparator.comparing((WorkerQueue queue) -> !queue.worker.able())
                 .thenComparing(queue -> !task.suits(queue))
                 .thenComparing(WorkerQueue::spared)
+                .thenComparing(queue -> queue.worker.ailing())
                 .thenComparing(queue -> queue.resting)
                 .thenComparingDouble(WorkerQueue::tasksPerThread));
   }

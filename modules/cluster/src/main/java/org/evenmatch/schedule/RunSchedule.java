@@ -285,6 +285,8 @@ public final class RunSchedule {
   /** Call this when a worker has come, gone, restarted or changed its role. */
   void workerChanged(WorkerState worker) {
     WorkerQueue queue = queues.of(worker);
+    // A task that still needs it drafts it again.
+    queue.drafted &= !worker.ailing();
     queues.usabilityChanged(queue);
     List.copyOf(queue.outputs).forEach(lineage::changed);
   }

@@ -137,15 +137,18 @@ final class WorkerState {
     return held.size() < threads;
   }
 
+  boolean ailing() {
+    return unreliable && !computes;
+  }
+
   /**
-   * Whether it is known to be ailing and gets nowhere with its last tasks, as on a stalled disk.
+   * Whether it is ailing and gets nowhere with its last tasks, as on a stalled disk. Those of a run
+   * that has drafted it would only come back.
    */
   boolean hangs(long now) {
-    return unreliable
-        && !computes
-        && !spare
-        && !held.isEmpty()
-        && now - progressedAt > HANGING_NANOS;
+    return ailing()
+        && now - progressedAt > HANGING_NANOS
+        && held.stream().anyMatch(attempt -> !attempt.run.queues.of(this).drafted);
   }
 
   boolean stuck(long now) {

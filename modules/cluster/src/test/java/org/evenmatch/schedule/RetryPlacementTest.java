@@ -43,6 +43,52 @@ class RetryPlacementTest {
   }
 
   @Test
+  void aSlowNodeKeepsWhatOnlyItCanHoldThoughItStandsStillAtTimes() {
+    Machine slow = spared(1, 100).getFirst();
+    avoid(slow);
+    small.outOfMemory = true;
+    RunSchedule run = submit(1);
+    while (slow.queue.isEmpty() && cluster.now < 5 * UniformStage.SECOND) {
+      cluster.step(run);
+    }
+    List<Assignments.Assignment> held = List.copyOf(slow.queue);
+
+    slow.speed = Double.MIN_VALUE;
+    cluster.play(run, 10);
+    assertThat(slow.queue).isNotEmpty().isEqualTo(held);
+
+    slow.speed = 1;
+    assertCompletes(run);
+  }
+
+  @Test
+  void aSlowNodeComesAfterTheOtherSparedOnes() {
+    Machine slow = spared(2, 100).getFirst();
+    avoid(slow);
+    small.outOfMemory = true;
+
+    assertCompletes(submit(4));
+    assertThat(slow.pairs).isZero();
+  }
+
+  @Test
+  void aSparedNodeThatTurnsSlowIsSparedAgain() {
+    Machine slow = spared(1, 100).getFirst();
+    small.outOfMemory = true;
+    RunSchedule run = submit(1);
+    assertCompletes(run);
+
+    small.outOfMemory = false;
+    avoid(slow);
+    run.submit("next", Collections.nCopies(30, cluster.plans(1).getFirst()), List.of(), false);
+    cluster.step(run);
+    cluster.step(run);
+
+    assertThat(run.queues.of(cluster.scheduler.workers.get(slow.id)).usable()).isFalse();
+    assertThat(slow.queue).isEmpty();
+  }
+
+  @Test
   void aConfinedRunGetsTheLargerNodeThatItNeeds() {
     cluster.join(1, 100);
     small.outOfMemory = true;
@@ -111,6 +157,11 @@ class RetryPlacementTest {
 
     assertThat(cluster.play(run, FOREVER)).isBetween(60.0, 70.0);
     assertThat(run.failure()).hasMessage("too little memory");
+  }
+
+  private void avoid(Machine spared) {
+    spared.unreliable = true;
+    cluster.announce();
   }
 
   private Machine away() {

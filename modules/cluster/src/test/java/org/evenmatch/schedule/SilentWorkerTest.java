@@ -60,7 +60,7 @@ final class SilentWorkerTest {
             .map(
                 m ->
                     new Scheduler.Node(
-                        m.id, m.id, "boot", 1, true, !m.equals(victim), 1, true, false))
+                        m.id, m.id, "boot", 1, true, !m.equals(victim), 1, true, m.equals(victim)))
             .toList(),
         stage.now);
     stage.play(run, 5);

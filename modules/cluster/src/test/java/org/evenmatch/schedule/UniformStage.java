@@ -28,6 +28,7 @@ final class UniformStage implements Scheduler.Listener {
     long heap;
     boolean outOfMemory;
     boolean spare;
+    boolean unreliable;
 
     /** Whether all its tasks fail for a fault of its own. */
     boolean faulty;
@@ -148,7 +149,7 @@ final class UniformStage implements Scheduler.Listener {
             .map(
                 m ->
                     new Scheduler.Node(
-                        m.id, m.id, "boot", 1, m.up, !m.spare, m.heap, false, m.spare))
+                        m.id, m.id, "boot", 1, m.up, !m.spare, m.heap, m.unreliable, m.spare))
             .toList(),
         now);
   }

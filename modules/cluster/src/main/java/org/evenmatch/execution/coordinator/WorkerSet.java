@@ -77,7 +77,7 @@ record WorkerSet(
               computes,
               member.memory(),
               !member.stores() || peer.avoided(),
-              able.test(peer) && !computes && !peer.avoided()));
+              able.test(peer) && !computes));
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(

@@ -56,6 +56,7 @@ class WorkerSetTest {
     WorkerSet both = WorkerSet.of(List.of(sound, slow), "0", 0);
     assertThat(both.workers()).extracting(FlowContext.Worker::id).containsExactly("0");
     assertThat(both.nodes()).extracting(Scheduler.Node::unreliable).containsExactly(false, true);
+    assertThat(both.nodes()).extracting(Scheduler.Node::spare).containsExactly(false, true);
     assertThat(WorkerSet.of(List.of(slow), "1", 0).workers()).hasSize(1);
   }
 
