@@ -3,9 +3,9 @@ package org.evenmatch.node;
 import java.time.Duration;
 import org.evenmatch.api.ProbeServer;
 import org.evenmatch.api.StartupApi;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.FormatVersion;
 import org.evenmatch.consensus.LiveCluster;
+import org.evenmatch.consensus.StateReservation;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.FolderPlace;
@@ -28,8 +28,9 @@ public final class NodeProcess {
 
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
+    NodeLog.neverBlock();
     OutOfMemoryHandler.haltsThisProcess();
-    Compression.load();
+    NativeLibraries.load();
     FormatVersion.awaitCluster();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
@@ -44,6 +45,7 @@ public final class NodeProcess {
             config.probePort() == 0
                 ? null
                 : new ProbeServer(listen.host(), config.probePort(), cluster)) {
+      NodeWatchdog.start(folder, cluster);
       LOG.info("node {} listens on {}", config.name(), listen);
       if (!Threads.await(cluster.joined(), STAND_IN_AFTER)) {
         rpc.mount(new StartupApi(config.name(), cluster::trouble));
@@ -53,6 +55,7 @@ public final class NodeProcess {
       }
       Threads.get(cluster.joined());
       try (Node node = new Node(config, folder, rpc, cluster)) {
+        node.own(StateReservation.start(cluster, node.budget));
         shutdown.serving(node, cluster);
         cluster.serve();
         return Threads.get(cluster.expelled());
@@ -62,7 +65,7 @@ public final class NodeProcess {
 
   /** Refuses a place or a role that the folder cannot take, before the cluster hears of it. */
   static Member member(NodeConfig config, DataFolder folder) {
-    FolderPlace.take(folder, config.advertise(), config.seeds(), config.moved());
+    FolderPlace.take(folder, config.advertise(), config.seeds(), config.zone(), config.moved());
     if (config.role() != null) {
       folder.assume(config.role());
     }
