@@ -6,7 +6,7 @@ A failed task went back to its worker or to the pool, and nothing remembered why
 ## The choice
 
 A task remembers the heap that it has outgrown, whether it has met a full disk, and the workers on which it has thrown. `RetryPlacement` puts it into the queue of a node to which none of that applies.
-It prefers the run's own workers, then those that do not rest, then the shortest queue. A node that the run spares is the last resort, and then works for that run like any other.
+It prefers the run's own workers, then those that do not rest, then the shortest queue. A node that the run spares is the last resort, and then works for that run like any other. Of those, a slow or leaving one comes last.
 If only absent nodes are large enough, the task waits until they have been silent for a minute. A task that has never failed takes none of these steps.
 
 | option | why it lost |

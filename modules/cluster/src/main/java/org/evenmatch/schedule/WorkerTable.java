@@ -67,8 +67,12 @@ final class WorkerTable {
       worker.name = node.name();
       worker.threads = node.threads();
       worker.heap = node.heap();
+      boolean spareAils = worker.spare && !worker.unreliable && node.unreliable();
       worker.unreliable = node.unreliable();
       change(worker, node.boot(), node.up(), node.computes(), node.spare(), now);
+      if (spareAils) {
+        scheduler.workerChanged(worker, false);
+      }
     }
     for (WorkerState worker : List.copyOf(all())) {
       if (!listed.contains(worker.id)) {
