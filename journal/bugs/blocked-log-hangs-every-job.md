@@ -6,7 +6,7 @@
 
 **Cause.** Each thread wrote its own log lines, without a limit.
 
-**Fix.** A node's standard error is a queue of 1 MiB with a thread of its own (`NodeLog`, `LossyOutput`). Beyond that, messages are dropped, and a line says how many. An error or an exit waits up to 2 s for its line, but not while the log is known to be behind.
+**Fix.** A node's standard error is a queue of 1 MiB with a thread of its own (`NodeLog`, `LossyOutput`). Beyond that, messages are dropped, and a line says how many. An error waits up to 2 s for its line, but not while the log is known to be behind. [An exit waits longer](late-log-loses-the-last-line.md).
 
 **Test.** `LossyOutputTest`.
 

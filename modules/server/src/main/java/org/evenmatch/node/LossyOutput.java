@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A stream whose writes never wait. A thread of its own passes them on, and while that is too far
@@ -53,13 +54,22 @@ final class LossyOutput extends OutputStream {
 
   /** Waits for what was written so far, unless the last such wait was in vain. */
   synchronized void drain(Duration limit) {
+    await(limit, () -> behind);
+  }
+
+  /** The same, whatever became of other waits. */
+  synchronized void drainAgain(Duration limit) {
+    await(limit, () -> false);
+  }
+
+  private synchronized void await(Duration limit, BooleanSupplier inVain) {
     long wanted = accepted;
     try {
-      for (long left = limit.toNanos(); passed < wanted && !behind; ) {
+      for (long left = limit.toNanos(); passed < wanted && left > 0 && !inVain.getAsBoolean(); ) {
         long start = System.nanoTime();
         TimeUnit.NANOSECONDS.timedWait(this, LOOK_NANOS);
         left -= Math.min(System.nanoTime() - start, LOOK_NANOS);
-        behind = left <= 0 && passed < wanted;
+        behind |= left <= 0 && passed < wanted;
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

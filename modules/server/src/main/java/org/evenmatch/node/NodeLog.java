@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
   private static final Duration DRAIN = Duration.ofSeconds(2);
+  private static final Duration LAST_DRAIN = Duration.ofSeconds(15);
   private static final LossyOutput OUT =
       new LossyOutput(new FileOutputStream(FileDescriptor.err), 1 << 20);
 
@@ -27,7 +28,7 @@ final class NodeLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
   static void neverBlock() {
     Thread.ofPlatform().daemon().name("log").start(Supervisor.lasting("the log", OUT::passOn));
     System.setErr(new PrintStream(OUT, false, StandardCharsets.UTF_8));
-    Runtime.getRuntime().addShutdownHook(new Thread(NodeLog::drain, "log-drain"));
+    Runtime.getRuntime().addShutdownHook(new Thread(NodeLog::finish, "log-drain"));
     if (LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
       NodeLog afterErrors = new NodeLog();
       afterErrors.setContext(logs);
@@ -39,6 +40,11 @@ final class NodeLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
   /** Gives the lines so far a moment to leave the process. */
   static void drain() {
     OUT.drain(DRAIN);
+  }
+
+  /** Waits longer, as the node has no work left and the last lines say why it ends. */
+  static void finish() {
+    OUT.drainAgain(LAST_DRAIN);
   }
 
   /** An error may be the node's last word. */

@@ -38,4 +38,20 @@ final class LossyOutputTest {
         .containsExactly(
             "0", "1", "2", "7 log messages were dropped, as nothing took them in time", "later");
   }
+
+  @Test
+  void theLastLineIsAwaitedAlthoughAnEarlierWaitWasInVain() throws InterruptedException {
+    ByteArrayOutputStream taken = new ByteArrayOutputStream();
+    LossyOutput lossy = new LossyOutput(taken, 100);
+    lossy.write('!');
+    lossy.drain(Duration.ofMillis(1));
+
+    Thread ending = Thread.ofPlatform().daemon().start(() -> lossy.drainAgain(Duration.ofDays(1)));
+    assertThat(ending.join(Duration.ofMillis(300))).as("ended before the line was out").isFalse();
+
+    Thread writer = Thread.ofPlatform().daemon().start(lossy::passOn);
+    ending.join();
+    writer.interrupt();
+    assertThat(taken.toString(StandardCharsets.UTF_8)).isEqualTo("!");
+  }
 }
