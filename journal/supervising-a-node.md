@@ -12,7 +12,7 @@
 | The log writer's entry, and the stop of a Raft server | it does not end |
 | The scheduler of virtual threads | no new thread gets to run |
 
-Time is counted in ticks of 5 s. A tick that comes a second late does not count, so a paused or starved process does not take its own pause for a hang. The count starts again while the node's disk has a fault, or a voter's does. A restart mends no disk, and shared storage that stalls would otherwise end every node at once.
+Time is counted in ticks of 5 s. A tick that comes a second late does not count, so a paused or starved process does not take its own pause for a hang. The count starts again while the node's disk has a fault, or a voter's does, or half the voters are down. A restart mends no disk, and shared storage that stalls would otherwise end every node at once.
 
 For that rule the disk's probe runs on a platform thread. On a virtual one, carriers in a deadlock would have looked like a stalled disk, and excused themselves.
 

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.evenmatch.base.Supervisor;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,9 @@ final class NodeWatchdog {
     Supervisor.onEnd((name, cause) -> halt(dump, name + " has ended", cause));
     NodeWatchdog watchdog =
         new NodeWatchdog(
-            () -> folder.disk().fault() != null || awaitsADisk(cluster),
+            () ->
+                folder.disk().fault() != null
+                    || (cluster.leader().isPresent() && holdUpTheLog(cluster.peers())),
             why -> halt(dump, why, null));
     // All calls between nodes run on these.
     Supervisor.Watch carriers = Supervisor.watch("the scheduler of virtual threads");
@@ -60,10 +63,15 @@ final class NodeWatchdog {
         });
   }
 
-  /** A leader's log waits for the other voters' disks. */
-  private static boolean awaitsADisk(Cluster cluster) {
-    return cluster.leader().isPresent()
-        && cluster.peers().stream().anyMatch(peer -> peer.voter() && peer.diskFault() != null);
+  /**
+   * A leader's log waits for the other voters' disks. A stalled disk may also stop its node's
+   * heartbeats, so that the fault is never reported, while Raft still hears from that voter.
+   */
+  static boolean holdUpTheLog(List<Peer> peers) {
+    List<Peer> voters = peers.stream().filter(Peer::voter).toList();
+    long down = voters.stream().filter(voter -> !voter.up()).count();
+    return (down > 0 && 2 * down >= voters.size())
+        || voters.stream().anyMatch(voter -> voter.diskFault() != null);
   }
 
   /** A tick that comes late shows that the process was paused or starved, and does not count. */
@@ -87,6 +95,7 @@ final class NodeWatchdog {
     } catch (InterruptedException _) {
       // The process ends all the same.
     } finally {
+      NodeLog.finish();
       Runtime.getRuntime().halt(EXIT_CODE);
     }
   }

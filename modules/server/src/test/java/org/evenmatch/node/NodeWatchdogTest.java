@@ -10,10 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.evenmatch.base.Supervisor;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NodeWatchdogTest {
   private static final String WORK = "the test's work";
@@ -51,6 +55,18 @@ final class NodeWatchdogTest {
     tick(NodeWatchdog.STILL_TICKS - 1, NodeWatchdog.TICK);
 
     assertThat(ends).noneMatch(why -> why.contains(WORK));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0, false", "3, 1, false", "3, 2, true", "2, 1, true", "0, 0, false"})
+  void aLeaderDoesNotEndForVotersThatHaveFallenSilent(int voters, int silent, boolean excused) {
+    Member member = new Member("n", "n", "n:1", "", 1, 1);
+    List<Peer> peers = new ArrayList<>(List.of(new Peer(member, "", false, false, false, 0)));
+    for (int i = 0; i < voters; i++) {
+      peers.add(new Peer(member, "", i >= silent, true, false, 0));
+    }
+
+    assertThat(NodeWatchdog.holdUpTheLog(peers)).isEqualTo(excused);
   }
 
   @Test
