@@ -12,4 +12,4 @@
 
 **Test.** `NodeConnectionTest` and `test_keep_alive.py`.
 
-**Cost.** An empty packet every 5 s on a quiet connection. In Python and outside Linux, a connection that is lost while it sends still waits for `timeout` or for the kernel.
+**Cost.** An empty packet every 5 s on a quiet connection. Outside Linux, a connection that is lost while it sends still waits for `timeout` or for the kernel.

@@ -14,7 +14,7 @@ from urllib.parse import quote
 import httpx
 import yaml
 
-from .exchange import Exchange
+from .exchange import Exchange, TracedSocket
 
 _PAUSE_SECONDS = 0.2
 _LEAST_TRIES = 5
@@ -53,6 +53,7 @@ class Form(bytes):
 
 
 def _http_client(tls: ssl.SSLContext, timeout: float, headers: Mapping[str, str]) -> httpx.Client:
+    tls.sslsocket_class = TracedSocket
     options = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
         (socket.IPPROTO_TCP, getattr(socket, name), value)
         for name, value in _KEEP_ALIVE.items()

@@ -1,9 +1,13 @@
 """Sends one request to one node, and tells a slow answer from a lost one."""
 
+import socket
+import ssl
+import sys
 import threading
 import time
 from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, wait
+from typing import Any
 
 import httpx
 
@@ -11,6 +15,32 @@ _PIECE_BYTES = 1 << 16
 _PROBE_SECONDS = 1
 # Every node's certificate has this name, whatever its address.
 _NODE_NAME = {"sni_hostname": "evenmatch"}
+# So many tries of the kernel take at least 12 s.
+_HOPELESS = 6
+
+
+class _Transfer(threading.Thread):
+    connection: socket.socket | None = None
+
+    def is_unanswered(self) -> bool:
+        """Keep-alive rests while there is something to send, so Linux is asked about its tries."""
+        if sys.platform != "linux" or self.connection is None:
+            return False
+        try:
+            info = self.connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+        except OSError:
+            return False
+        _, _, retransmits, probes = info
+        return max(retransmits, probes) >= _HOPELESS
+
+
+class TracedSocket(ssl.SSLSocket):
+    """Tells an exchange which connection it is on, as httpx does not until an answer begins."""
+
+    def send(self, data: Any, flags: int = 0) -> int:
+        if isinstance(thread := threading.current_thread(), _Transfer):
+            thread.connection = self
+        return super().send(data, flags)
 
 
 class Exchange:
@@ -35,9 +65,10 @@ class Exchange:
             extensions=_NODE_NAME,
         )
         answer: Future[httpx.Response] = Future()
-        threading.Thread(target=self._transfer, args=(request, answer), daemon=True).start()
+        transfer = _Transfer(target=self._transfer, args=(request, answer), daemon=True)
+        transfer.start()
         try:
-            self._watch(answer)
+            self._watch(answer, transfer)
             return answer.result()
         finally:
             self._ended = True
@@ -63,10 +94,12 @@ class Exchange:
         except Exception as error:
             answer.set_exception(error)
 
-    def _watch(self, answer: Future[httpx.Response]) -> None:
+    def _watch(self, answer: Future[httpx.Response], transfer: _Transfer) -> None:
         moved = 0
         last_good = time.monotonic()
         while not wait([answer], _PROBE_SECONDS).done:
+            if transfer.is_unanswered():
+                raise httpx.WriteError("the connection was lost")
             if self._moved() > moved or self._is_ready() or self._moved() > moved:
                 moved, last_good = self._moved(), time.monotonic()
             elif time.monotonic() - last_good >= self._grace and not answer.done():
