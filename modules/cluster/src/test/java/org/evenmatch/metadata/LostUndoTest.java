@@ -2,10 +2,12 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.file.FindKeepers;
@@ -56,6 +58,17 @@ final class LostUndoTest {
     fixture.undo("s");
 
     assertThat(fixture.read(fixture.current())).isEqualTo(Map.of("s:1", "v1"));
+  }
+
+  @Test
+  @KnownIssue(value = "a dump gives up its undo for a file that comes back", failsAt = "the undo")
+  void anUndoWorksOnceItsFileIsBack() {
+    dump(2);
+    lose();
+    dump(2);
+    MemoryFiles.HOLDERS.forEach(node -> fixture.state.files().locations().addHolder(lost, node));
+
+    assertThat(catchThrowable(() -> fixture.undo("s"))).as("the undo").isNull();
   }
 
   private void lose() {
