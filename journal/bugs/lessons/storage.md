@@ -22,6 +22,7 @@ Entries:
 Copies counted while their disk was dead, unmounted or stalled, and a check read the page cache and not the disk. Each node now tests its disk with synced writes. A disk that fails that test puts its copies out of reach, which is not the same as lost.
 
 Entries:
+[backup-frees-files-before-a-checkpoint](../backup-frees-files-before-a-checkpoint.md),
 [checkpoint-readable-by-other-users](../checkpoint-readable-by-other-users.md),
 [checkpoint-stays-on-removed-node](../checkpoint-stays-on-removed-node.md),
 [commit-leaves-input-short](../commit-leaves-input-short.md),

@@ -42,9 +42,6 @@ final class LockedState {
   /** Entries of earlier formats must replay with all the answers that their commands then found. */
   private static final int TRIMS_REQUESTS = 6;
 
-  /** Before this format, a drop freed its files at once. */
-  private static final int HOLDS_DROPPED = 7;
-
   /** Before this format, a credential could use every data set. */
   private static final int BINDS_CREDENTIALS = 8;
 
@@ -88,7 +85,7 @@ final class LockedState {
       clock.follow(entry.time(), idle);
     }
     current.runs().stamp(entry.time());
-    current.files().retention().holdWhatIsDropped(entry.format() >= HOLDS_DROPPED);
+    current.files().retention().stamp(entry.format());
     current.requests().stamp(entry.format());
     Runnable settle =
         entry.format() >= BINDS_CREDENTIALS ? () -> DefaultDatasets.settle(current) : () -> {};

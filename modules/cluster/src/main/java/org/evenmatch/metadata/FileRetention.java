@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * files that the checkpoint needs are deleted only after the next one.
  */
 public final class FileRetention {
+  /** Before this format, a drop freed its files at once. */
+  private static final int HOLDS_DROPPED = 7;
+
+  /** Before this format, so did the end of a backup. */
+  private static final int HOLDS_AFTER_BACKUP = 8;
+
   /** The compactions that have taken effect, and how many of them a checkpoint covers. */
   @JsonProperty private long compactions;
 
@@ -29,8 +35,8 @@ public final class FileRetention {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable HeldFiles held;
 
-  /** False while an entry of a format up to 6 is replayed. It is not stored. */
-  private boolean holdsDropped = true;
+  /** That of the log entry that is being applied. It is not stored. */
+  private int format = Integer.MAX_VALUE;
 
   /** Whether the state after the last compaction has been copied. */
   public boolean checkpointed() {
@@ -50,13 +56,20 @@ public final class FileRetention {
     held = held();
   }
 
-  public void holdWhatIsDropped(boolean on) {
-    holdsDropped = on;
+  public void stamp(int entryFormat) {
+    format = entryFormat;
+  }
+
+  /** Holds the files that only a backup has kept. */
+  void holdAfterBackup(List<FileRef> files) {
+    if (format >= HOLDS_AFTER_BACKUP) {
+      holdDropped(files);
+    }
   }
 
   /** Holds the files of a dropped run or data set. */
   void holdDropped(List<FileRef> files) {
-    if (holdsDropped && !files.isEmpty()) {
+    if (format >= HOLDS_DROPPED && !files.isEmpty()) {
       startHolding();
       held().hold(HeldFiles.DROPPED, files);
     }
@@ -64,7 +77,7 @@ public final class FileRetention {
 
   /** The same, and notes the run's drop. */
   void holdDropped(String run, List<FileRef> files) {
-    if (holdsDropped && !files.isEmpty()) {
+    if (format >= HOLDS_DROPPED && !files.isEmpty()) {
       startHolding();
       held().noteDrop(run, null, false);
     }
@@ -73,7 +86,7 @@ public final class FileRetention {
 
   /** Notes a data set's drop, which is about to take this position. */
   public void noteDrop(String dataset, long position, boolean keepsOverrides) {
-    if (holdsDropped) {
+    if (format >= HOLDS_DROPPED) {
       startHolding();
       held().noteDrop(dataset, position, keepsOverrides);
     }
@@ -81,7 +94,7 @@ public final class FileRetention {
 
   /** The files that a data set has let go earlier now count as dropped too. */
   public void markDropped(String dataset) {
-    if (holdsDropped) {
+    if (format >= HOLDS_DROPPED) {
       held().markDropped(dataset);
     } else {
       held().free(dataset);

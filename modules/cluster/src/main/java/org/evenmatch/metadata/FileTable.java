@@ -279,11 +279,16 @@ public final class FileTable {
             Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
   }
 
-  /** Ends some of the {@linkplain #holdAll holds}. */
+  /**
+   * Ends some of the {@linkplain #holdAll holds}. What becomes garbage waits for a checkpoint, as
+   * the last one may list it under a keeper that has gone since.
+   */
   void releaseHolds(String prefix, Predicate<String> ended) {
-    references.keepers(prefix).stream()
-        .filter(ended)
-        .forEach(keeper -> references.replace(Map.of(keeper, List.of())).forEach(this::remove));
+    for (String keeper : references.keepers(prefix).stream().filter(ended).toList()) {
+      Collection<String> unkept = references.replace(Map.of(keeper, List.of()));
+      retention.holdAfterBackup(unkept.stream().flatMap(name -> find(name).stream()).toList());
+      unkept.forEach(this::remove);
+    }
   }
 
   /** Lets a file of a backup live, although its owner is closed. */

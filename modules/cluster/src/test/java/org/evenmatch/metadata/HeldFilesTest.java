@@ -55,7 +55,7 @@ final class HeldFilesTest {
 
   @Test
   void aDropOfAnEarlierLogFreesAllWithoutACheckpoint() {
-    fixture.state.files().retention().holdWhatIsDropped(false);
+    fixture.state.files().retention().stamp(6);
     replace();
     replace();
     release();

@@ -23,6 +23,7 @@ import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.evenmatch.metadata.reference.SealTime;
 import org.evenmatch.metadata.reference.SwapReferences;
+import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.CommitRun;
 import org.evenmatch.metadata.run.DropRun;
@@ -242,6 +243,24 @@ final class ReferencesTest {
 
     new MarkCheckpoint(0, List.of(), fixture.state.files().held().releases()).apply(fixture.state);
     assertThat(find.read(fixture.state).held()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void soDoesWhatOnlyABackupHasKeptSinceTheLastOne(int format) {
+    FileTable files = fixture.state.files();
+    files.retention().stamp(format);
+    Job job = commitJob(1);
+    files.close("heir", job.files());
+    drop(job);
+    new BackupHolds.Begin("backup", "epoch").apply(fixture.state);
+    new MarkCheckpoint(0, List.of(), files.held().releases()).apply(fixture.state);
+    files.releaseDropped("heir");
+    new BackupHolds.End("backup").apply(fixture.state);
+
+    FindFiles.Found found = new FindFiles(job.files()).read(fixture.state);
+    assertThat(found.garbage()).isEqualTo(job.files());
+    assertThat(found.held()).isEqualTo(format == 7 ? List.of() : job.files());
   }
 
   @Test
