@@ -8,6 +8,8 @@
 
 **Fix.** `RenamedDecisions` finds repeats in a hash table, and checks all decisions in one pass, as an import does. `DecisionGraph.removeAll` passes each record once.
 
+The first form of the fix kept one decision for each pair of sides, although an earlier renaming can leave several. A tester found that by reading, and no command showed it. It now keeps all.
+
 **Test.** `RenamedDecisionsTest`.
 
 **Cost.** None. The refusal now names the decision that parts the records, where it said "this".

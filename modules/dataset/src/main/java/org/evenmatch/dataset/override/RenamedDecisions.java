@@ -1,5 +1,6 @@
 package org.evenmatch.dataset.override;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,17 +52,17 @@ public record RenamedDecisions(Map<Integer, Decision> copies, Map<Integer, Integ
 
   /** It runs inside the log, so it looks at each decision only once. */
   private void check(List<Decision> all) {
-    Map<Set<List<String>>, Integer> bySides = new LinkedHashMap<>();
+    Map<Set<List<String>>, List<Integer>> bySides = new LinkedHashMap<>();
     IntFunction<Decision> current = index -> copies.getOrDefault(index, all.get(index));
     for (int i = 0; i < all.size(); i++) {
       if (!copies.containsKey(i)) {
-        bySides.put(all.get(i).sides(), i);
+        // An earlier renaming may have made several alike.
+        bySides.computeIfAbsent(all.get(i).sides(), _ -> new ArrayList<>(1)).add(i);
       }
     }
     copies.forEach(
         (index, copy) -> {
-          Integer alike = bySides.put(copy.sides(), index);
-          if (alike != null) {
+          for (int alike : bySides.getOrDefault(copy.sides(), List.of())) {
             Decision other = current.apply(alike);
             if (other.note().kind() != copy.note().kind()) {
               throw Failure.badInput(
@@ -70,7 +71,9 @@ public record RenamedDecisions(Map<Integer, Decision> copies, Map<Integer, Integ
             }
             repeated.put(alike, index);
           }
+          bySides.put(copy.sides(), List.of(index));
         });
-    DecisionGraph.requireConsistent(bySides.values().stream().map(current::apply).toList());
+    DecisionGraph.requireConsistent(
+        bySides.values().stream().map(alike -> current.apply(alike.getFirst())).toList());
   }
 }

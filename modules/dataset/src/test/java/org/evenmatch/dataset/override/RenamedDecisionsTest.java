@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -43,6 +44,17 @@ class RenamedDecisionsTest {
             () ->
                 RenamedDecisions.of(all, at -> at == 2 ? Map.of("old", List.of("new")) : Map.of()))
         .hasMessageContainingAll("--apart a new", "contradicts", "--together b new");
+  }
+
+  @Test
+  void aCopyStandsForADecisionAndForAllThatRepeatItAlready() {
+    List<Decision> all =
+        Stream.of("new", "new", "old").map(id -> decision(Decision.Kind.APART, "a", id)).toList();
+
+    RenamedDecisions renamed =
+        RenamedDecisions.of(all, at -> at == 2 ? Map.of("old", List.of("new")) : Map.of());
+
+    assertThat(renamed.repeated()).isEqualTo(Map.of(0, 2, 1, 2));
   }
 
   private static Decision decision(Decision.Kind kind, String one, String other) {
