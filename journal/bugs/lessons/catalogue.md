@@ -58,5 +58,6 @@ Entries:
 [undo-moves-an-override-after-another-renaming](../undo-moves-an-override-after-another-renaming.md),
 [small-publications-use-up-the-anchors](../small-publications-use-up-the-anchors.md),
 [a-new-field-uses-up-an-anchor](../a-new-field-uses-up-an-anchor.md),
+[find-has-later-fields-after-a-revert](../find-has-later-fields-after-a-revert.md),
 [set-harvest-loses-deletions-after-a-revert](../set-harvest-loses-deletions-after-a-revert.md),
 [marc-since-skips-the-upgrade-after-revert-to](../marc-since-skips-the-upgrade-after-revert-to.md).

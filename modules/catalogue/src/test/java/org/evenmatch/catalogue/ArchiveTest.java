@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,9 +29,13 @@ import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.history.ArchiveFlow;
 import org.evenmatch.catalogue.history.RewoundFlow;
+import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.catalogue.search.PublishedRules;
+import org.evenmatch.catalogue.search.WordSearch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.RemoteFiles;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.CommonValues;
@@ -112,7 +117,7 @@ class ArchiveTest {
   }
 
   @Test
-  void otherCommonValuesKeepNoEditionWholeAndComeBackWithTheirPublication() {
+  void otherCommonValuesKeepNoEditionWholeAndComeBackWithTheirPublication() throws IOException {
     Random random = new Random(1);
     List<CommonValues> tables = new ArrayList<>();
     for (int step = 0; step < 20; step++) {
@@ -189,6 +194,13 @@ class ArchiveTest {
     assertThat(merged(3, TableFormat.CSV, _ -> {}).getFirst()).endsWith(",v,note2");
     revertTo(3);
     assertThat(merged(13, TableFormat.CSV, _ -> {}).getFirst()).endsWith(",v,note2");
+    PublishedRules rules = PublishedRules.read(test.files, test.latest(), null);
+    PublishedRecords published =
+        new PublishedRecords(
+            test::publishedSnapshot, test.latest(), () -> rules, FileWork.Runner.here(test.files));
+    ByteArrayOutputStream found = new ByteArrayOutputStream();
+    new WordSearch(published, List.of("id=b:1"), null, null, 1).write(TableFormat.CSV, found);
+    assertThat(found.toString(StandardCharsets.UTF_8)).startsWith("id,entity_id,v,note2\n");
   }
 
   private void scoreLatestBy(FileRef table) {

@@ -128,7 +128,7 @@ final class ReviewRoutes {
                 info.job(),
                 info.records(),
                 info.entities(),
-                List.copyOf(published.batches().fields())));
+                published.fields(published.batches().fields())));
   }
 
   private Object records(ApiRequest request) {

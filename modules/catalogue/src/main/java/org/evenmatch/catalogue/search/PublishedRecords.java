@@ -4,12 +4,14 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.TableShape;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.read.RecordLookup;
@@ -44,6 +46,15 @@ public record PublishedRecords(
 
   public Snapshot snapshot() {
     return batches.all();
+  }
+
+  /**
+   * Its fields, given those of its batches. After a revert, these may lie over the batches of a
+   * later publication, with other fields.
+   */
+  public List<String> fields(Set<String> stored) {
+    TableShape shape = entities.shape();
+    return shape == null ? List.copyOf(stored) : TableShape.inOrder(stored, shape.lists().keySet());
   }
 
   /** Each segment once, in the order of the batches. */

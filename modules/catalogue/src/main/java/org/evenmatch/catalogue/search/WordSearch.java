@@ -70,7 +70,7 @@ public final class WordSearch {
       long limit) {
     this.published = published;
     this.limit = limit;
-    fields = List.copyOf(published.snapshot().fields());
+    fields = published.fields(published.snapshot().fields());
     if ((terms.isEmpty() && isbn == null) || terms.size() > MOST_TERMS) {
       throw Failure.badInput("give 1 to " + MOST_TERMS + " terms, each as FIELD=TEXT");
     }
