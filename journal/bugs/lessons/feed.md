@@ -25,6 +25,7 @@ Entries:
 [long-link-numbers-mix](../long-link-numbers-mix.md),
 [library-reads-others-donors-and-prices](../library-reads-others-donors-and-prices.md),
 [one-long-field-stops-all-nightly-exports](../one-long-field-stops-all-nightly-exports.md),
+[serve-refuses-tables](../serve-refuses-tables.md),
 [one-large-entity-stops-all-merged-exports](../one-large-entity-stops-all-merged-exports.md).
 
 ## One record among all

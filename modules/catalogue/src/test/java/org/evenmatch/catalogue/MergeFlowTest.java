@@ -21,10 +21,13 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.table.HashSpan;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -150,6 +153,25 @@ class MergeFlowTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MergedExport(test.files, stored, TableFormat.CSV).write(0, stored.parts(), out);
     assertThat(out.toString(UTF_8).lines().findFirst().orElseThrow()).endsWith(",z,v,new");
+  }
+
+  @Test
+  void tablesAloneGiveMarcOnlyIfItIsAdapted() throws IOException {
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    test.load("a", List.of(row("a:1", 1, 1)));
+    test.publish(100);
+    OutputFormat xml = new OutputFormat.Marc(MarcFormat.MARCXML);
+    MergeFlow flow =
+        MergeFlow.ofPublished(test.catalogue, test.publishedSnapshot(), null, null, List.of(), xml);
+
+    MergedExport.Stored stored =
+        (MergedExport.Stored) test.run(flow.with(new MarcOptions(true, null)));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new MergedExport(test.files, stored, xml).write(0, stored.parts(), out);
+    assertThat(out.toString(UTF_8)).contains("[No title]", "(a)1");
+    assertThatThrownBy(
+            () -> new MergedExport(test.files, (MergedExport.Stored) test.run(flow), xml))
+        .hasMessageContainingAll("lack: a.", "--adapt");
   }
 
   @Test

@@ -57,12 +57,16 @@ public final class RecordExport implements PartedExport {
       throw Failure.notFound("the data set has no source " + head.source());
     }
     if (!head.lackingOriginals().isEmpty()) {
-      throw noOriginals(head.lackingOriginals());
+      throw noOriginals(head.lackingOriginals(), "choose a table format");
     }
   }
 
-  /** The refusal to write MARC. Among the sources, "" stands for records without one. */
-  public static Failure noOriginals(List<String> sources) {
+  /**
+   * The refusal to write MARC. Among the sources, "" stands for records without one.
+   *
+   * @param forTables what helps with the records of tables, or null if those were no obstacle
+   */
+  public static Failure noOriginals(List<String> sources, @Nullable String forTables) {
     String names =
         sources.stream()
             .limit(SOURCES_NAMED)
@@ -74,8 +78,10 @@ public final class RecordExport implements PartedExport {
             + (sources.size() > SOURCES_NAMED
                 ? " and " + (sources.size() - SOURCES_NAMED) + " more"
                 : "")
-            + ". They have records that were loaded from tables, or before release 0.6.0. A reload"
-            + " from MARC files gives them originals; or choose a table format");
+            + ". They have records that were loaded "
+            + (forTables == null ? "" : "from tables, or ")
+            + "before release 0.6.0. A reload from MARC files gives them originals"
+            + (forTables == null ? "" : "; or " + forTables));
   }
 
   @Override

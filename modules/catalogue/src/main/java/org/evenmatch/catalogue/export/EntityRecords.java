@@ -125,7 +125,7 @@ public final class EntityRecords {
             ChosenMember member = Objects.requireNonNull(members.remove(id.toString()));
             ByteSlice content = contents.apply(row);
             if (content == null) {
-              throw RecordExport.noOriginals(List.copyOf(merger.lackingOriginals));
+              throw RecordExport.noOriginals(List.copyOf(merger.lackingOriginals), null);
             } else if (member.alone()) {
               begin.accept(member.entity());
               merger.writeAlone(member, id, content);

@@ -229,15 +229,14 @@ public final class MergeFlow implements Flow {
         format instanceof OutputFormat.Marc ? Map.of() : Placeholders.rules(choice.job(files)));
   }
 
-  /** Brief records stand in for tables among MARC, but not for originals that a reload gives. */
+  /** Brief records stand in for tables, but not for originals that a reload gives. */
   private Set<String> mayBeBrief(Set<String> sources) {
-    Map<Integer, Set<String>> byReader = snapshot.marcSources();
-    if (byReader.isEmpty()) {
-      return Set.of();
-    }
     Set<String> brief = new TreeSet<>(sources);
     brief.add("");
-    new TreeMap<>(byReader).headMap(FIRST_WITH_ORIGINALS).values().forEach(brief::removeAll);
+    new TreeMap<>(snapshot.marcSources())
+        .headMap(FIRST_WITH_ORIGINALS)
+        .values()
+        .forEach(brief::removeAll);
     return brief;
   }
 

@@ -46,7 +46,9 @@ final class MergedOutput {
       refuse(summary.refusal());
     }
     if (!lackingOriginals.isEmpty()) {
-      refusal = RecordExport.noOriginals(List.copyOf(lackingOriginals)).getMessage();
+      String forTables =
+          plan.marc().adapt() ? null : "choose a table format, or for tables use merged --adapt";
+      refusal = RecordExport.noOriginals(List.copyOf(lackingOriginals), forTables).getMessage();
     }
   }
 
