@@ -8,7 +8,7 @@
 
 **Fix.** `Catalogue.Kept.isOfEarlierFormat` asks who made the publication, and no longer who made its edition. A plain revert of a publication of 0.7.0 is prepared as `revert --to` is.
 
-**Test.** `ChangeTimesTest.aSetsDeletionOutlastsARevertToAnEarlierFormat`. The plain revert of 0.7.0 was checked by the tester's script.
+**Test.** `ChangeTimesTest.aSetsDeletionOutlastsARevertToAnEarlierFormat`. `StoredAnswersIT` has the plain revert of a publication of 0.7.0.
 
 **Cost.** That one revert is a run, and reads the changes that it takes back.
 

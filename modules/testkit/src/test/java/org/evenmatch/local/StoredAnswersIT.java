@@ -2,6 +2,7 @@ package org.evenmatch.local;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +42,7 @@ final class StoredAnswersIT {
       assertAnswers(cluster, scratch.resolve("answers"));
       assertThat(cluster.run("credentials", "list").ok()).contains("library1");
       assertFollows(cluster);
+      assertReverts(cluster);
     }
   }
 
@@ -74,6 +79,42 @@ final class StoredAnswersIT {
     assertThat(published).contains("t:2,", "t:45,", "t:900,");
     assertThat(members(published))
         .containsExactlyInAnyOrderElementsOf(members(cluster.run("entities", full).ok()));
+  }
+
+  /** The last publication of "books" took two records from library2, and its revert adds them. */
+  private static void assertReverts(TestCluster cluster) {
+    List<String> first = cluster.run("published", "books", "--publication=1").ok().lines().toList();
+    List<String> second = cluster.run("published", "books").ok().lines().toList();
+    Set<String> left = heldByLibrary2(first);
+    left.removeAll(heldByLibrary2(second));
+    assertThat(left).isNotEmpty();
+
+    cluster.run("revert", "books").ok();
+    assertThat(cluster.run("published", "books").ok().lines())
+        .containsExactlyInAnyOrderElementsOf(first);
+    // This one shares the notes of the first on who has come to or left a set.
+    cluster.run("revert", "books", "3").ok();
+    assertThat(cluster.run("published", "books").ok().lines())
+        .containsExactlyInAnyOrderElementsOf(second);
+
+    try (Client client = cluster.connect("cluster.yaml")) {
+      ApiCall harvest = ApiCall.get("datasets", "books", "harvest").with("source", "library2");
+      assertThat(
+              client
+                  .json(harvest)
+                  .get("items")
+                  .valueStream()
+                  .filter(item -> item.get("deleted").asBoolean())
+                  .map(item -> item.get("entity_id").asString()))
+          .containsExactlyInAnyOrderElementsOf(left);
+    }
+  }
+
+  private static Set<String> heldByLibrary2(List<String> published) {
+    return published.stream()
+        .filter(row -> row.startsWith("library2:"))
+        .map(row -> row.split(",", -1)[1])
+        .collect(toCollection(HashSet::new));
   }
 
   private static Collection<Set<String>> members(String table) {
