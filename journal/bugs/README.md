@@ -8,11 +8,11 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | rule | enforced by |
 | --- | --- |
 | If the same bytes can mean two things, the caller says which. A better guess only moves the mistake. | `QuotedLines` for quotes, `Marc8Detector` for encodings, `LabelColumns` for labels |
-| Records with one id replace each other, so refuse an id that cannot be the intended one. | `RecordIds`, `RoundedIds` |
+| Records with one id replace each other, so refuse an id that cannot be the intended one. | `RecordIds`, `RoundedIds`, `BinaryIds` |
 | Libraries return part of a damaged file without an error. Check that its structure accounts for all its bytes. | `ZipDirectory`, `ParquetFile` |
 | An input that changes while it is read fails its load. | `WatchedFile` |
 | Text that a reader does not expect is kept, or makes its record unreadable. It is never skipped. | `MarcRecord`, which all four MARC readers build |
-| Damage can hide any record, so a doubtful dump removes nothing by itself. | `DumpSigns`, `LackingRecords` |
+| Damage can hide any record, so a doubtful dump removes nothing by itself. | `DumpSigns`, `CutSigns`, `LackingRecords` |
 | A name that an id happens to have does not put its record into a source. | `SourcePrefixes` |
 | One name of an encoding means one table, and one class decides which files a load leaves out. | `Encodings`, `SideFiles` |
 
@@ -59,6 +59,8 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | A count of copies does not say that a file is durable. | `DurabilityRule` |
 | Check every byte that comes back from a temporary file, and never blame the input for the disk. | `TemporaryFile`, `CheckedTable`, `Blame` |
 | Report and count a backup only if it is final and would restore. | `BackupWriter`, `BackupPruner` |
+| Read back what replaces the only other record of a state. | `StoredLog`, `ReservedFile` |
+| A probe of one file says nothing about another. Watch the work itself. | `LogStall` |
 
 ## [Memory](lessons/memory.md), [shared nodes](lessons/requests-on-a-shared-node.md) and [commands](lessons/clients.md)
 
@@ -66,7 +68,12 @@ New code should go through the class that enforces a rule, and not repeat its ch
 | --- | --- |
 | Bound every structure in bytes. The code that allocates states the size, and the request fails, not the node. | `MemoryBudget`, `OversizeAccount` |
 | Every voter holds the whole state, so check its size before a command is logged. | `StateLimit` |
-| Hold nothing for a silent caller while another waits for it. | `RunningRequest`, `RequestBody` |
+| What the leader holds for others is reserved before it is made, also in a replay. | `LeaderMemory`, `CommandBacklog`, `WebConnections` |
+| What loads only once loads at the start. | `NativeLibraries` |
+| One node's size is not every node's. Work that does not fit moves, and a reader bounds what it decodes. | `RetryPlacement`, `HeapTooSmall`, `PageDecoder` |
+| Lasting work is watched, and a process's own pause is no time-out. | `Supervisor`, `NodeWatchdog`, `AwakeClock` |
+| A disk or a log can hang like a peer. | `TimedReads`, `PendingRead`, `LogFlush`, `NodeLog` |
+| Hold nothing for a silent caller while another waits for it. | `RunningRequest`, `RequestBody`, `TransferTurn` |
 | A run that serves a reader ends with that reader. | `StartLeased` |
 | One library gets only its share, and each route states who may call it. | `SourceTurns`, `DiskShare`, `Route` |
 | An output appears only when it is complete, and replaces no pipe, device or log. | `AtomicOutput`, `OpenOutputs` |

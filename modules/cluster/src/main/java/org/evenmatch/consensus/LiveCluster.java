@@ -56,6 +56,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
   private final Abdication abdication = new Abdication();
+  private final CallLimit calls = new CallLimit(METADATA_TIMEOUT);
   private final LogStall logStall = new LogStall(STALLED_LOOKS);
   private volatile String lacks = "its services do not run yet";
   private volatile boolean closed;
@@ -352,7 +353,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   private <Q, A> A callPatiently(Operation<Q, A> operation, Supplier<Q> request) {
-    return callLeaderWith(operation, request, METADATA_TIMEOUT);
+    return calls.inTurn(
+        operation.name(), () -> callLeaderWith(operation, request, METADATA_TIMEOUT));
   }
 
   @Override
