@@ -89,11 +89,11 @@ final class StoredAnswersIT {
     left.removeAll(heldByLibrary2(second));
     assertThat(left).isNotEmpty();
 
-    cluster.run("revert", "books").ok();
+    String revert = cluster.run("revert", "books").ok().strip();
     assertThat(cluster.run("published", "books").ok().lines())
         .containsExactlyInAnyOrderElementsOf(first);
     // This one shares the notes of the first on who has come to or left a set.
-    cluster.run("revert", "books", "3").ok();
+    cluster.run("revert", "books", revert).ok();
     assertThat(cluster.run("published", "books").ok().lines())
         .containsExactlyInAnyOrderElementsOf(second);
 
