@@ -145,7 +145,7 @@ final class LeaderSession implements Leadership {
 
   /** Only for a caller that has made sure, since the query came, that this node still leads. */
   CommandOutcome answer(Query<?> query) {
-    return CommandOutcome.of(() -> state.read(current -> Wire.encode(query.read(current))));
+    return CommandOutcome.of(() -> state.read(query::encodeAnswer));
   }
 
   /**

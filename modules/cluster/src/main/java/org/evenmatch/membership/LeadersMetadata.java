@@ -53,6 +53,6 @@ public record LeadersMetadata(Leadership term) implements Metadata {
   /** The answer is a copy, as it may refer to parts of the state that change. */
   @Override
   public <R> R query(Query<R> query) {
-    return Wire.decode(term.read(state -> Wire.encode(query.read(state))), query.answerType());
+    return Wire.decode(term.read(query::encodeAnswer), query.answerType());
   }
 }

@@ -26,6 +26,7 @@ import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.batch.BatchLimit;
 import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.legacy.JoinMember;
 import org.evenmatch.metadata.run.CommitRun;
@@ -134,6 +135,25 @@ final class LeaderSessionTest {
 
     assertThatCode(() -> Threads.get(session.propose(new CommitBatch(upload, batch, 0, 0, null))))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aListingOfManyBatchesTravelsInAFractionOfItsSize() {
+    majority.complete(true);
+    session.propose(new JoinMember(new Member("a", "a", "a:1", "", 1, 1L << 30))).join();
+    for (int i = 0; i < 200; i++) {
+      DatasetTable.Upload upload = new DatasetTable.Upload("upload" + i, "d", "key" + i, "a");
+      Batch batch = new Batch("s" + i, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+      session.propose(new BeginUpload(upload, null, false)).join();
+      session.propose(new CommitBatch(upload, batch, 0, 0, null)).join();
+    }
+    ListDatasets all = new ListDatasets(null);
+    ListDatasets.Answer listing = state.read(all::read);
+
+    CommandOutcome outcome = session.query(all);
+
+    assertThat(outcome.open(all.answerType())).isEqualTo(listing);
+    assertThat(outcome.answer().length).isLessThan(Wire.encode(listing).length / 5);
   }
 
   @Test

@@ -81,6 +81,9 @@ public record NodeJvm(int threads, long memory) {
   /** Huge pages round every region of memory up, by 10 MiB in all. */
   private static final long HUGE_PAGES_FROM = 768 * MIB;
 
+  /** Left to itself, the parallel collector gives two ninths of a heap to its survivor spaces. */
+  private static final long WIDE_SURVIVORS_FROM = 512 * MIB;
+
   public NodeJvm {
     if (threads < 1 || threads > 1024) {
       throw Failure.badInput("threads must be from 1 to 1024, not " + threads);
@@ -186,6 +189,9 @@ public record NodeJvm(int threads, long memory) {
     String extra = System.getenv().getOrDefault("EVENMATCH_JAVA_OPTS", "");
     if (!COLLECTOR.matcher(extra).find()) {
       command.add(threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
+      if (threads > 1 && memory < WIDE_SURVIVORS_FROM) {
+        command.add("-XX:MinSurvivorRatio=8");
+      }
     }
     Pattern.compile("\\s+").splitAsStream(extra).filter(o -> !o.isEmpty()).forEach(command::add);
     command.add(MAIN);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.metadata.BatchCounts;
@@ -87,6 +88,12 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
   @Override
   public Class<Answer> answerType() {
     return Answer.class;
+  }
+
+  /** It has a line for every batch, and is copied several times on its way. */
+  @Override
+  public byte[] encodeAnswer(ClusterState state) {
+    return Wire.compress(read(state));
   }
 
   private static Dataset describe(String name, List<BatchList.Entry> entries) {
