@@ -3,11 +3,13 @@ package org.evenmatch.io;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.OaiPage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest version of each record that a batch's harvests have given so far. It is a hash table
@@ -33,8 +35,11 @@ final class RecordVersions implements AutoCloseable {
 
   private final Path scratch;
   private RunSpool spool;
-  private CheckedTable table;
-  private long slots = FIRST_SLOTS;
+
+  /** Made for the first harvested record, as freeing it needs a handshake with every thread. */
+  private @Nullable CheckedTable table;
+
+  private long slots;
   private long size;
   private long list = 1;
   private long repeatsInList;
@@ -44,7 +49,6 @@ final class RecordVersions implements AutoCloseable {
   RecordVersions(Path scratch) {
     this.scratch = scratch;
     spool = new RunSpool(scratch);
-    table = spool.allocate(slots * WORDS * Long.BYTES);
   }
 
   /** Notes a version, and returns false if a newer one has come. Of equals, the later one wins. */
@@ -113,9 +117,9 @@ final class RecordVersions implements AutoCloseable {
       CheckedTable old = table;
       long end = slots * WORDS;
       spool = new RunSpool(scratch);
-      slots *= 2;
+      slots = Math.max(FIRST_SLOTS, 2 * slots);
       table = spool.allocate(slots * WORDS * Long.BYTES);
-      for (long at = 0; at < end; at += WORDS) {
+      for (long at = 0; old != null && at < end; at += WORDS) {
         if (old.getLong(at + SEEN) != 0) {
           long slot = find(old.getLong(at + HASH), old.getLong(at + CHECK));
           for (int word = 0; word < WORDS; word++) {
@@ -127,11 +131,11 @@ final class RecordVersions implements AutoCloseable {
   }
 
   private long get(long slot, int word) {
-    return table.getLong(slot * WORDS + word);
+    return Objects.requireNonNull(table).getLong(slot * WORDS + word);
   }
 
   private void set(long slot, int word, long value) {
-    table.setLong(slot * WORDS + word, value);
+    Objects.requireNonNull(table).setLong(slot * WORDS + word, value);
   }
 
   @Override

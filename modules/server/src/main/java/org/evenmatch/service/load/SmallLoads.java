@@ -7,13 +7,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.Waits;
+import org.evenmatch.base.WaitingLine;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.index.HashRange;
@@ -49,14 +48,14 @@ final class SmallLoads {
   private final StoredVersions storesNothing;
 
   /** Loads wait here, so that only a few stand in the line of look-ups. */
-  private final Semaphore parsing;
+  private final WaitingLine parsing;
 
   SmallLoads(Cluster cluster, Datasets.Storage storage, MemoryBudget budget, Path scratch) {
     this.cluster = cluster;
     this.budget = budget;
     this.scratch = scratch;
     MemoryBudget.Quota lookUps = budget.quota(MemoryUse.LOOK_UP);
-    parsing = new Semaphore(Math.clamp(lookUps.limit() / lookUps.share(), 1, 64), true);
+    parsing = new WaitingLine(Math.min(lookUps.atOnce(), 64));
     storesNothing =
         new StoredVersions(
             storage.with(
@@ -83,7 +82,9 @@ final class SmallLoads {
       throws IOException {
     List<Reject> found = new ArrayList<>();
     SmallLoad load;
-    Waits.acquire(parsing, 1);
+    if (!parsing.enter()) {
+      throw Failure.notNow("this node has more small loads waiting than it can read in time");
+    }
     try (var _ = budget.reserve(MemoryUse.LOOK_UP)) {
       load = parse(dataset, key, caller, request.apply(rejects == null ? null : found::add));
     } catch (Failure _) {
