@@ -38,4 +38,14 @@ Entries:
 [result-of-many-files-fails-at-commit](../result-of-many-files-fails-at-commit.md),
 [slow-start-after-many-nights](../slow-start-after-many-nights.md),
 [two-states-near-the-limit](../two-states-near-the-limit.md),
-[waiting-commands-pass-the-metadata-limit](../waiting-commands-pass-the-metadata-limit.md).
+[waiting-commands-pass-the-metadata-limit](../waiting-commands-pass-the-metadata-limit.md),
+[one-small-node-refuses-the-entities](../one-small-node-refuses-the-entities.md),
+[two-components-share-one-limit](../two-components-share-one-limit.md),
+[small-nodes-cannot-read-a-large-nodes-result](../small-nodes-cannot-read-a-large-nodes-result.md),
+[forbidden-joins-take-a-pass-each](../forbidden-joins-take-a-pass-each.md),
+[members-weight-omits-earlier-keys](../members-weight-omits-earlier-keys.md),
+[several-giant-jobs-end-every-leader](../several-giant-jobs-end-every-leader.md),
+[smaller-leader-fails-a-running-job](../smaller-leader-fails-a-running-job.md),
+[burst-leaves-the-leader-without-descriptors](../burst-leaves-the-leader-without-descriptors.md),
+[one-shortage-breaks-parquet-until-restart](../one-shortage-breaks-parquet-until-restart.md),
+[abandoned-commands-pile-up](../abandoned-commands-pile-up.md).

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FolderPlaceTest {
   @TempDir private Path dir;
+  private String zone = "";
 
   @BeforeEach
   void copyAFolderThatHasRun() throws IOException {
@@ -67,6 +68,19 @@ final class FolderPlaceTest {
   }
 
   @Test
+  void aZoneIsNotLeftByAMissingOption() {
+    zone = "east";
+    start("original", "a", "a b c", false);
+    zone = "west";
+    start("original", "a", "a b c", false);
+    zone = "";
+    assertThatThrownBy(() -> start("original", "a", "a b c", false))
+        .hasMessageContainingAll("west", "--zone");
+    start("original", "a", "a b c", true);
+    assertThatCode(() -> start("original", "a", "a b c", false)).doesNotThrowAnyException();
+  }
+
+  @Test
   void aMoveIsStatedOnce() {
     start("copy", "x", "x y", true);
 
@@ -103,7 +117,22 @@ final class FolderPlaceTest {
   }
 
   @Test
-  void aFolderFromBeforeFormat7IsBoundToItsFirstPlace() throws IOException {
+  void aFolderFromBeforeFormat7NeedsTheOperatorsWord() throws IOException {
+    Path old = Files.createDirectory(dir.resolve("old"));
+    // An earlier release's restore says nothing about this copy.
+    Files.writeString(
+        old.resolve("identity"), "format=6\nscoring=1\ncluster=abc\nnode=def\nrestored=aa 1\n");
+    assertThatThrownBy(() -> start("old", "a", "a x y", false))
+        .hasMessageContainingAll("before 0.7.0", "--moved", "cluster restore");
+    assertThatCode(() -> start("old", "a", "a b c", true)).doesNotThrowAnyException();
+
+    RestoredFolders.restore(List.of(old), "0123456789abcdef", () -> {});
+    start("old", "x", "x y", false);
+    assertThat(old.resolve("identity")).content().contains("format=6", "node=def");
+  }
+
+  @Test
+  void aFolderThatHasLostItsNoteIsBoundToItsNextPlace() throws IOException {
     Files.delete(dir.resolve("copy/place"));
 
     start("copy", "a", "a x y", false);
@@ -113,7 +142,7 @@ final class FolderPlaceTest {
 
   private void start(String name, String address, String seeds, boolean moved) {
     try (DataFolder folder = DataFolder.open(dir.resolve(name))) {
-      FolderPlace.take(folder, address, List.of(seeds.split(" ")), moved);
+      FolderPlace.take(folder, address, List.of(seeds.split(" ")), zone, moved);
       if (folder.hello().cluster().isEmpty()) {
         folder.adopt(Hello.of("abc"), "a seed");
       }
@@ -128,7 +157,7 @@ final class FolderPlaceTest {
         Wire.encode(Map.of("address", "a:1", "seeds", List.of("a:1"), "cluster", "", "lock", "7"));
     Path place = Files.write(dir.resolve("place"), old);
     try (DataFolder folder = DataFolder.open(dir)) {
-      FolderPlace.take(folder, "a:1", List.of("a:1"), false);
+      FolderPlace.take(folder, "a:1", List.of("a:1"), "", false);
       assertThat(identity).content().startsWith("format=7");
       assertThat(place).hasBinaryContent(old);
 

@@ -37,9 +37,13 @@ final class Machine {
   boolean votes;
 
   String zone = "";
+  String memory = "768m";
 
   /** The options that start the newer release, if it is to run that. */
   String newerRelease = "";
+
+  /** Null unless the run strikes calls on files. */
+  FaultyFiles faultyFiles;
 
   private final Path backup;
   private final Path log;
@@ -81,13 +85,16 @@ final class Machine {
             "--role=" + role,
             "--zone=" + zone,
             "--threads=1",
-            "--memory=768m"));
+            "--memory=" + memory));
   }
 
   synchronized void start() throws IOException {
     if (!isAlive()) {
       var builder = new ProcessBuilder(command);
       builder.environment().merge("EVENMATCH_JAVA_OPTS", newerRelease, (a, b) -> a + " " + b);
+      if (faultyFiles != null) {
+        builder.environment().putAll(faultyFiles.environment());
+      }
       process =
           builder
               .redirectErrorStream(true)
