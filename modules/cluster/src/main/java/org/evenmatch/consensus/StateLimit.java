@@ -105,9 +105,13 @@ public final class StateLimit {
    * fill the smallest heap, which on the smallest nodes comes before their encoded bytes do.
    */
   static long leastSize(ClusterState state) {
-    Collection<Member> members = state.members().all();
-    long mostBatches = (Member.smallestHeap(members) - NODE_BYTES) / BATCH_HEAP_BYTES;
-    return mostBatches <= 0 ? 0 : state.datasets().keptBatches() * bytesFor(members) / mostBatches;
+    return state.datasets().keptBatches() * bytesFor(state.members().all()) / mostBatches(state);
+  }
+
+  /** So many batches would fill the smallest heap. A heap that is not known sets no limit. */
+  public static long mostBatches(ClusterState state) {
+    long most = (Member.smallestHeap(state.members().all()) - NODE_BYTES) / BATCH_HEAP_BYTES;
+    return most <= 0 ? Long.MAX_VALUE : most;
   }
 
   /** The most that the state of a cluster with these members may take. */

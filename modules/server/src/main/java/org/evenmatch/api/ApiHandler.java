@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import org.eclipse.jetty.util.URIUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.WaitingLine;
 import org.evenmatch.base.Waits;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.ClusterIds;
@@ -84,8 +86,12 @@ final class ApiHandler extends JsonHandler {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Semaphore freeThreads;
-  private final Semaphore searchThreads;
+  private final WaitingLine freeThreads;
+  private final WaitingLine searchThreads;
+
+  /** All sources' dumps may come at once. They wait without a limit, and leave threads free. */
+  private final WaitingLine dumpThreads;
+
   private final SourceTurns sourceTurns;
   private final LongAdder requests = new LongAdder();
 
@@ -99,8 +105,9 @@ final class ApiHandler extends JsonHandler {
       Supplier<Cluster> members) {
     this.members = members;
     this.memory = memory;
-    this.freeThreads = new Semaphore(memory.threads(), true);
-    this.searchThreads = new Semaphore(memory.threads() / 4, true);
+    this.freeThreads = new WaitingLine(memory.threads());
+    this.searchThreads = new WaitingLine(memory.threads() / 4);
+    this.dumpThreads = new WaitingLine(memory.threads() / 2);
     this.sourceTurns = new SourceTurns(memory);
     this.cluster = cluster;
     this.otherNodes = otherNodes;
@@ -129,8 +136,8 @@ final class ApiHandler extends JsonHandler {
     try {
       Route.Kind kind = match.map(found -> found.route().kind()).orElse(Route.Kind.LIGHT);
       if (kind != Route.Kind.LIGHT) {
-        Semaphore free = kind == Route.Kind.SEARCH ? searchThreads : freeThreads;
-        lightThreads.execute(() -> inTurn(serving, free, request, callback));
+        List<WaitingLine> lines = linesOf(kind, request);
+        lightThreads.execute(() -> inTurn(serving, lines, request, callback));
       } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
         serving.run(null, List.of(), null);
       } else {
@@ -152,8 +159,19 @@ final class ApiHandler extends JsonHandler {
     }
   }
 
+  private List<WaitingLine> linesOf(Route.Kind kind, Request request) {
+    if (kind == Route.Kind.SEARCH) {
+      return List.of(searchThreads);
+    }
+    String query = "&" + request.getHttpURI().getQuery() + "&";
+    return query.contains("&replace=true&")
+        ? List.of(dumpThreads, freeThreads)
+        : List.of(freeThreads);
+  }
+
   /** Waits until fewer than the most requests have a thread of the system. */
-  private void inTurn(Serving serving, Semaphore free, Request request, Callback callback) {
+  private void inTurn(
+      Serving serving, List<WaitingLine> lines, Request request, Callback callback) {
     try {
       String source;
       try {
@@ -163,10 +181,10 @@ final class ApiHandler extends JsonHandler {
         return;
       }
       if (source == null) {
-        inTurn(serving, null, List.of(free));
+        inTurn(serving, null, lines);
       } else {
         // Its certificate is looked up again after the wait, as it may be revoked by then.
-        sourceTurns.serve(source, own -> inTurn(serving, own, List.of(own.threads(), free)));
+        sourceTurns.serve(source, own -> inTurn(serving, own, lines));
       }
     } catch (RuntimeException | Error e) {
       LOG.atLevel(
@@ -179,18 +197,34 @@ final class ApiHandler extends JsonHandler {
     }
   }
 
-  private void inTurn(Serving serving, SourceTurns.@Nullable Turns source, List<Semaphore> turns) {
+  private void inTurn(
+      Serving serving, SourceTurns.@Nullable Turns source, List<WaitingLine> shared) {
+    List<WaitingLine> lines = new ArrayList<>(shared);
+    if (source != null) {
+      lines.addFirst(source.threads());
+    }
     int taken = 0;
     try {
-      for (; taken < turns.size(); taken++) {
-        Waits.acquire(turns.get(taken), 1);
+      for (; taken < lines.size(); taken++) {
+        if (lines.contains(dumpThreads)) {
+          Waits.acquire(lines.get(taken), 1);
+        } else if (!lines.get(taken).enter()) {
+          break;
+        }
       }
-      Waits.result(threads.submit(() -> serving.run(source, turns, null), true));
+      if (taken == lines.size()) {
+        Waits.result(threads.submit(() -> serving.run(source, List.copyOf(lines), null), true));
+        return;
+      }
     } finally {
       while (taken > 0) {
-        turns.get(--taken).release();
+        lines.get(--taken).release();
       }
     }
+    serving.run(
+        null,
+        List.of(),
+        Failure.notNow("this node has more requests waiting than it can answer in time"));
   }
 
   /** Cutting the connection is the only way to take back a status that has been sent. */

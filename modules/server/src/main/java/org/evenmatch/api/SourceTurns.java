@@ -5,12 +5,13 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.WaitingLine;
 
 /** Keeps each source to a part of what a node has, so that the others get the rest. */
 final class SourceTurns {
   /** What the requests of one source take turns at. */
   record Turns(
-      Semaphore threads,
+      WaitingLine threads,
       Semaphore loads,
       Semaphore exports,
       Semaphore searches,
@@ -40,7 +41,7 @@ final class SourceTurns {
   private synchronized Turns count(String source, int more) {
     Used used = bySource.remove(source);
     if (used == null) {
-      Semaphore threads = new Semaphore(memory.threads() / 8, true);
+      WaitingLine threads = new WaitingLine(memory.threads() / 8);
       Semaphore copies = new Semaphore(COPIES, true);
       used =
           new Used(

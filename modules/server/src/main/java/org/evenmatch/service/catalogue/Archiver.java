@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Archive;
@@ -14,6 +17,7 @@ import org.evenmatch.catalogue.PublicationHistory;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.history.ArchiveFlow;
+import org.evenmatch.consensus.StateLimit;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
@@ -23,6 +27,7 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.NamedReferences;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.StandingOrder;
@@ -55,7 +60,10 @@ public final class Archiver {
   /** After so many failures in a row, a fold does without the files that it may lack. */
   private static final int TRIES = 3;
 
-  private record Request(Catalogue catalogue, boolean plain) {}
+  /** A fold comes early if it frees this share of the most batches that the cluster can keep. */
+  private static final int EARLY_SHARE = 32;
+
+  private record Request(Catalogue catalogue, boolean plain, ArchiveFlow.Limits limits) {}
 
   /** The work on one data set. */
   private static final class Watched {
@@ -96,20 +104,22 @@ public final class Archiver {
                   .toList());
         },
         request.plain,
-        ArchiveFlow.Limits.DEFAULT);
+        request.limits);
   }
 
   private void lead(Leadership term) {
     Map<String, Watched> watched = new HashMap<>();
     try {
       Retry.repeat(
-          "archives", PAUSE, () -> term.read(state -> due(state, watched)).forEach(Runnable::run));
+          "archives",
+          PAUSE,
+          () -> term.read(state -> due(term, state, watched)).forEach(Runnable::run));
     } finally {
       watched.values().forEach(each -> each.thread.interrupt());
     }
   }
 
-  private List<Runnable> due(ClusterState state, Map<String, Watched> watched) {
+  private List<Runnable> due(Leadership term, ClusterState state, Map<String, Watched> watched) {
     NamedReferences named = state.files().named();
     List<Runnable> starts = new ArrayList<>();
     // Until then, no file of the log that a recovery has superseded may go.
@@ -137,7 +147,8 @@ public final class Archiver {
           own.seen = named.position();
           own.expiredAt = expires ? System.nanoTime() : own.expiredAt;
           own.thread =
-              Thread.ofVirtual().unstarted(() -> tidy(dataset, own, expires, keepDays, guarded));
+              Thread.ofVirtual()
+                  .unstarted(() -> tidy(term, dataset, own, expires, keepDays, guarded));
           starts.add(own.thread::start);
         }
       }
@@ -146,14 +157,20 @@ public final class Archiver {
   }
 
   private void tidy(
-      String dataset, Watched own, boolean expires, @Nullable Double keepDays, long guarded) {
+      Leadership term,
+      String dataset,
+      Watched own,
+      boolean expires,
+      @Nullable Double keepDays,
+      long guarded) {
     try {
       if (expires) {
         log.tidy(dataset, now -> new StoredCatalogue.Next(expire(now, keepDays, guarded)));
       }
       Catalogue catalogue = log.read(dataset).catalogue();
-      if (isDue(catalogue, own)) {
-        fold(catalogue, own);
+      ArchiveFlow.Limits limits = term.read(state -> limits(state, catalogue));
+      if (isDue(catalogue, own, limits)) {
+        fold(catalogue, own, limits);
       }
     } catch (Failure failure) {
       LOG.info("the publications of {} were not archived: {}", dataset, failure.getMessage());
@@ -179,8 +196,37 @@ public final class Archiver {
     return kept.freeBefore(Math.max(dayAgo, guarded));
   }
 
-  private boolean isDue(Catalogue catalogue, Watched own) {
-    ArchiveFlow.Limits limits = ArchiveFlow.Limits.DEFAULT;
+  /** Slow rounds span many loads, so a few publications may keep much of the leader's heap. */
+  static ArchiveFlow.Limits limits(ClusterState state, Catalogue catalogue) {
+    ArchiveFlow.Limits usual = ArchiveFlow.Limits.DEFAULT;
+    DatasetTable table = state.datasets();
+    List<Catalogue.Kept> editions = catalogue.editions();
+    long many = StateLimit.mostBatches(state) / EARLY_SHARE;
+    if (editions.size() <= usual.stay() || table.keptBatches() <= many) {
+      return usual;
+    }
+    String dataset = catalogue.dataset();
+    NavigableSet<Long> staying = pinned(table, dataset, editions.subList(0, usual.stay()));
+    NavigableSet<Long> all = pinned(table, dataset, editions);
+    long freed =
+        table.batches(dataset).all().stream()
+            .filter(it -> !it.current() && it.inAnySnapshot(all) && !it.inAnySnapshot(staying))
+            .count();
+    return freed > many
+        ? new ArchiveFlow.Limits(
+            usual.stay(), usual.stay(), usual.step(), usual.rewind(), usual.segment())
+        : usual;
+  }
+
+  private static NavigableSet<Long> pinned(
+      DatasetTable table, String dataset, List<Catalogue.Kept> editions) {
+    return editions.stream()
+        .flatMap(edition -> table.pinOf(StoredCatalogue.pin(dataset, edition)).stream())
+        .map(DatasetTable.Pin::sequence)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private boolean isDue(Catalogue catalogue, Watched own, ArchiveFlow.Limits limits) {
     if (catalogue.publications().size() <= limits.recent()
         && catalogue.archive().equals(own.tidy)) {
       return false;
@@ -193,7 +239,7 @@ public final class Archiver {
     return due;
   }
 
-  private void fold(Catalogue catalogue, Watched own) {
+  private void fold(Catalogue catalogue, Watched own, ArchiveFlow.Limits limits) {
     String key = KIND + " " + UUID.randomUUID();
     try {
       // Only a trim or a drop frees what it reads, and then the fold would not fit anyway.
@@ -203,7 +249,7 @@ public final class Archiver {
               KIND,
               catalogue.dataset(),
               StoredCatalogue.references(catalogue).subList(0, 1),
-              Wire.compress(new Request(catalogue, own.failures >= TRIES)));
+              Wire.compress(new Request(catalogue, own.failures >= TRIES, limits)));
       own.failures = run.result() == null ? own.failures + 1 : 0;
       Archive.Fold fold = Wire.decode(CommittedJobs.result(run), Archive.Fold.class);
       Map<FileRef, List<FileRef>> files = fold.files(store);

@@ -45,6 +45,9 @@ final class LoadQueue {
   private static final int GROUP_BYTES = 4 << 20;
   private static final int QUEUED_LOADS = 4 * GROUP_LOADS;
 
+  /** Once a load has waited so long, newcomers must fit the next group, or they would time out. */
+  private static final Duration LATE = Duration.ofSeconds(5);
+
   /** A load that so many groups have left out is loaded alone. */
   private static final int MOST_GROUPS = 8;
 
@@ -62,6 +65,7 @@ final class LoadQueue {
     private CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private int groups;
     private int overtaken;
+    private long askedAt = System.nanoTime();
     private long answeredAt;
 
     /** How long its client took to confirm it last time. */
@@ -84,6 +88,7 @@ final class LoadQueue {
   private final Cache<String, Ticket> waiting;
   private final List<Ticket> queue = new ArrayList<>();
   private final ChangeTurns turns = new ChangeTurns();
+  private final LoadPace pace = new LoadPace(System.nanoTime());
   private long queuedBytes;
   private boolean ended;
 
@@ -157,10 +162,17 @@ final class LoadQueue {
     synchronized (this) {
       // A source that waits for a turn leaves room for the others.
       int share = turns.holdUp(load.change(), ticket.began) ? 2 : 1;
-      return queue.size() >= QUEUED_LOADS / share || queuedBytes > mostBytes / share
+      Duration waited = queue.isEmpty() ? Duration.ZERO : Threads.since(queue.getFirst().askedAt);
+      return queue.size() >= mostQueued(waited) / share
+              || queuedBytes > mostBytes / share
+              || !pace.admits(System.nanoTime())
           ? CompletableFuture.completedFuture(Outcome.BUSY)
           : enqueue(ticket);
     }
+  }
+
+  private static int mostQueued(Duration waited) {
+    return waited.compareTo(LATE) > 0 ? GROUP_LOADS : QUEUED_LOADS;
   }
 
   private synchronized CompletableFuture<Outcome> confirm(Confirmation asked) {
@@ -172,7 +184,8 @@ final class LoadQueue {
     }
     waiting.invalidate(asked.upload());
     ticket.load = ticket.load.at(asked.position());
-    ticket.roundTrip = System.nanoTime() - ticket.answeredAt;
+    ticket.askedAt = System.nanoTime();
+    ticket.roundTrip = ticket.askedAt - ticket.answeredAt;
     ticket.outcome = new CompletableFuture<>();
     turns.end(asked.upload());
     return enqueue(ticket);
@@ -191,6 +204,7 @@ final class LoadQueue {
 
   private void run(GroupCommitter committer) throws InterruptedException {
     while (!Thread.currentThread().isInterrupted()) {
+      pace.setCrowded(leadership.read(LoadPace::isCrowded));
       List<Ticket> group = nextGroup();
       if (group.isEmpty()) {
         committer.rest();

@@ -112,7 +112,8 @@ final class SmallLoads {
 
   private static @Nullable BatchReceipt open(SmallLoad.Outcome outcome, String upload) {
     if (outcome.busy()) {
-      throw Failure.notNow("the cluster has more small loads waiting than it can save in time");
+      throw Failure.notNow(
+          "the cluster gets more small loads than it can save and compact in time");
     }
     if (outcome.overtakenAt() != null) {
       throw new Overtaken(outcome.overtakenAt(), upload);
