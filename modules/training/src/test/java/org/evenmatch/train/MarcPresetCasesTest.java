@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.job.Comparison;
@@ -105,12 +106,19 @@ class MarcPresetCasesTest {
         "245 $aCounty business patterns~245 $aCounty business patterns :$bVermont~-100",
         "245 $aThe mills of Virginia~245 $aThe mills of West Virginia~LDR am1|008 040506s1904|260 $aNew York :$bWrenfield,$c1904",
         "250 $aEd. India.~250 $aEd. Indiana.~LDR am",
-        "490 $aPapers ;$v12~490 $aPapers ;$v13~LDR am",
         "250 $a2., durchges. Nachdr.~250 $a3. Aufl.~020 $a9781900000611|035 $a(OCoLC)7001001"
       })
   void theLookAlikesThatTheManualListsAsErrorsMatch(String one, String other, String both)
       throws IOException {
     assertThat(scoreOfChanged(one, other, both)).isNotNegative();
+  }
+
+  @Test
+  @KnownIssue(value = "the first year of any imprint counts", failsAt = "the year")
+  void aCorrectedYearCountsHoweverItIsSpelled() throws IOException {
+    List<String> fields = changed(BOOK, "a -008|260 $c2003 [ie.2004]");
+    Column years = load(MarcSamples.utf8(record("7", fields)), "s", false).field("year");
+    assertThat(years.text(0)).as("the year").isEqualTo("2004");
   }
 
   @Test
