@@ -16,13 +16,11 @@ import org.evenmatch.task.TaskContext;
 
 /** What one node keeps for the requests of {@code serve}. */
 public final class Harvests {
-  private static final int EDITIONS_KEPT = 16;
-
   private final Metadata metadata;
   private final FileSource files;
   private final PartitionStore spills;
-  private final SharedCache<Catalogue.Kept, ChangeTimes> times = new SharedCache<>(EDITIONS_KEPT);
-  private final SharedCache<Catalogue.Kept, Set<String>> sources = new SharedCache<>(EDITIONS_KEPT);
+  private final SharedCache<Catalogue.Kept, ChangeTimes> times = SharedCache.ofLargeValues();
+  private final SharedCache<Catalogue.Kept, Set<String>> sources = SharedCache.ofLargeValues();
   private final SharedCache<Long, Long> seals = new SharedCache<>(2);
 
   public Harvests(Cluster cluster, FileSource files, Path scratch) {

@@ -50,8 +50,7 @@ public final class Publications implements Editions {
       new SharedCache<>(EDITIONS_KEPT);
   private final SharedCache<Catalogue.Kept, MatchRules> matchRules =
       new SharedCache<>(EDITIONS_KEPT);
-  private final SharedCache<Catalogue.Kept, JobSnapshot> snapshots =
-      new SharedCache<>(EDITIONS_KEPT);
+  private final SharedCache<Catalogue.Kept, JobSnapshot> snapshots = SharedCache.ofLargeValues();
 
   public Publications(Cluster cluster, FileStore store, ValueCache cache) {
     this.cache = cache;

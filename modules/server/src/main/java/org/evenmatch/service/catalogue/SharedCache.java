@@ -20,6 +20,14 @@ final class SharedCache<K, V> {
     values = Caffeine.newBuilder().maximumSize(size).softValues().executor(Runnable::run).build();
   }
 
+  /**
+   * For a value of each recent edition that grows with its sources or batches. Soft values stay
+   * until the heap is full, and collections are slow long before.
+   */
+  static <K, V> SharedCache<K, V> ofLargeValues() {
+    return new SharedCache<>(Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 4, 16));
+  }
+
   V get(K key, Supplier<V> loader) {
     V value;
     while ((value = values.getIfPresent(key)) == null) {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * ids of recent small batches, so a load reads only the few indexes that may have its own.
  */
 final class GroupCounter {
-  private static final int REMEMBERED_BYTES = 8 << 20;
+  private static final long REMEMBERED_BYTES =
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /** A load, and the position at which it began. */
   record Arrival(SmallLoad load, long began) {}
