@@ -21,7 +21,7 @@ class LoadPaceTest {
       for (int load = 0; load < 4000; load++) {
         refused += pace.admits(now) ? 0 : 1;
       }
-      for (; now < hour * 3600 * SECOND; now += (long) (random.nextExponential() * SECOND / 50)) {
+      for (; now < hour * 3600L * SECOND; now += (long) (random.nextExponential() * SECOND / 50)) {
         refused += pace.admits(now) ? 0 : 1;
       }
     }
