@@ -17,6 +17,8 @@ The work between 0.7.0 and the first commit of 0.8.0 came into the history as on
 | [memory-of-jobs](memory-of-jobs.md) | A job's memory follows the node's limit | In part: giants no longer pass through one task, see [count-first](count-first.md). Its separate shares, by [one-memory-budget](one-memory-budget.md) |
 | [one-memory-budget](one-memory-budget.md) | One budget with ordered uses and floors, in place of shares that added up to more than the heap | |
 | [one-budget-on-the-leader](one-budget-on-the-leader.md) | Plans, waiting commands and connections have limits, and the excess waits | |
+| [pace-of-small-loads](pace-of-small-loads.md) | A leader that is short of heap paces small loads | |
+| [what-staying-up-costs](what-staying-up-costs.md) | The fixes of stalls and memory, timed together | |
 | [tasks-that-wait-for-memory](tasks-that-wait-for-memory.md) | A task keeps its place while it waits for more memory | |
 | [one-local-runner](one-local-runner.md) | One runner for flows outside a cluster | |
 | [one-exchange](one-exchange.md) | Records travel once, and blocks are counted where they land | For big blocks by [count-first](count-first.md) |

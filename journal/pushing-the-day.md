@@ -34,4 +34,4 @@ The long run had 461 compactions, and a full job fell due 76 times. So it shows 
 
 Every cluster caught up by itself, and healed after its faults. The disks did not return to their first size within the 30 to 45 s of rest. The cluster keeps a day of publications and its Raft logs, so this proves no leak, but the freeing of disks after heavy use is not shown.
 
-The trials showed two bugs: [look-ups waited behind small loads](bugs/look-ups-wait-behind-small-loads.md), and steady small loads filled the leader's heap.
+The trials showed two bugs: [look-ups waited behind small loads](bugs/look-ups-wait-behind-small-loads.md), and [steady small loads filled the leader's heap](bugs/steady-small-loads-fill-the-leaders-heap.md).

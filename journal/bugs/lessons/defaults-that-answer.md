@@ -37,3 +37,4 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [An Arrow table's row labels became a field, and its named index was dropped](../python-read-table-stores-row-numbers.md)
 - [The Python client called lost data `not_now`](../python-calls-lost-data-not-now.md)
 - [`Engine.add` dropped a timestamp's microseconds](../library-add-drops-microseconds.md)
+- [`dedupe` refused a customer table with a sign-up date](../dedupe-refuses-a-signup-date.md)

@@ -52,4 +52,5 @@ Entries:
 [preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md),
 [preset-omits-pairs-of-a-long-set](../preset-omits-pairs-of-a-long-set.md),
 [preset-joins-papers-of-a-series](../preset-joins-papers-of-a-series.md),
-[imprint-gives-a-wrong-year](../imprint-gives-a-wrong-year.md).
+[imprint-gives-a-wrong-year](../imprint-gives-a-wrong-year.md),
+[later-job-keeps-truncated-keys](../later-job-keeps-truncated-keys.md).

@@ -48,4 +48,7 @@ Entries:
 [smaller-leader-fails-a-running-job](../smaller-leader-fails-a-running-job.md),
 [burst-leaves-the-leader-without-descriptors](../burst-leaves-the-leader-without-descriptors.md),
 [one-shortage-breaks-parquet-until-restart](../one-shortage-breaks-parquet-until-restart.md),
-[abandoned-commands-pile-up](../abandoned-commands-pile-up.md).
+[abandoned-commands-pile-up](../abandoned-commands-pile-up.md),
+[slow-large-node-counts-as-absent](../slow-large-node-counts-as-absent.md),
+[listing-ends-a-full-small-node](../listing-ends-a-full-small-node.md),
+[steady-small-loads-fill-the-leaders-heap](../steady-small-loads-fill-the-leaders-heap.md).

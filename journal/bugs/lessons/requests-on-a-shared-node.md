@@ -56,4 +56,5 @@ Entries:
 [one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md),
 [new-library-gets-no-credential](../new-library-gets-no-credential.md),
 [early-credential-takes-another-data-set](../early-credential-takes-another-data-set.md),
-[look-ups-wait-behind-small-loads](../look-ups-wait-behind-small-loads.md).
+[look-ups-wait-behind-small-loads](../look-ups-wait-behind-small-loads.md),
+[loads-wait-without-a-limit](../loads-wait-without-a-limit.md).

@@ -10,4 +10,5 @@ Entries:
 [leader-cut-from-two-nodes-stops-writes](../leader-cut-from-two-nodes-stops-writes.md),
 [requests-fill-the-heap-and-fail-a-job](../requests-fill-the-heap-and-fail-a-job.md),
 [waiting-tasks-hold-unreserved-memory](../waiting-tasks-hold-unreserved-memory.md),
-[tests-that-failed-by-chance](../tests-that-failed-by-chance.md).
+[tests-that-failed-by-chance](../tests-that-failed-by-chance.md),
+[raft-test-meets-a-renamed-segment](../raft-test-meets-a-renamed-segment.md).

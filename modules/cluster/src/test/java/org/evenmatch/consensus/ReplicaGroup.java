@@ -2,6 +2,8 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.evenmatch.base.Failure;
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Real replicas in this process. */
 final class ReplicaGroup implements AutoCloseable {
+  private static final int MOST_READINGS = 10;
+
   /**
    * Tiny batches, segments and snapshots, so that what takes a cluster days happens in seconds.
    *
@@ -126,9 +130,17 @@ final class ReplicaGroup implements AutoCloseable {
     return replicas.stream().filter(r -> r.name().id().equals(voter.id())).findAny().orElseThrow();
   }
 
-  /** What a replica's disk holds now. */
+  /** What a replica's disk holds now. It reads again if the running log renames a listed file. */
   LogSummary stored(RaftReplica replica, @Nullable LockedState state) {
-    return StoredLog.read(dir, replica.name(), state);
+    for (int reading = 1; ; reading++) {
+      try {
+        return StoredLog.read(dir, replica.name(), state);
+      } catch (Failure failure) {
+        if (!(failure.getCause() instanceof NoSuchFileException) || reading == MOST_READINGS) {
+          throw failure;
+        }
+      }
+    }
   }
 
   static void write(RaftReplica leader, String mark) {

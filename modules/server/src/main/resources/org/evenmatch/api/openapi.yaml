@@ -685,7 +685,7 @@ paths:
           schema: {type: boolean}
         - name: may_change
           in: query
-          description: A column in which duplicates often disagree. Without labels, matches that mostly disagree in another are refused.
+          description: A column in which duplicates often disagree. Without labels, matches that mostly disagree in a forename or birthday are otherwise refused.
           schema: {type: array, items: {type: string}}
         - name: file
           in: query

@@ -180,6 +180,7 @@ class RouteMemoryIT {
         switch (last) {
           case "jobs", "previews", "trainings" -> JOB;
           case "search" -> "q=title%3Dpoems";
+          case "find" -> "where=title%3Dpoems";
           case "pairs" -> "record=s:" + id(2);
           case "evaluations", "suggestions" -> "id_l,id_r\ns:%s,s:%s\n".formatted(id(0), id(1));
           case "overrides" -> "{\"action\": \"apart\", \"ids\": [\"s:w1\", \"s:w2\"]}";

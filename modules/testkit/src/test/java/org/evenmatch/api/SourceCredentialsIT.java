@@ -35,7 +35,7 @@ class SourceCredentialsIT {
   private static final String OPEN =
       "GET /(health|ready|openapi.yaml|v1/position)"
           + "|GET /v1/datasets/[^/]+/(publications.*|(published|changes|merged)(/parts)?|entity|find|follow)"
-          + "|POST /v1/datasets/[^/]+/(batches|deletions|undo|match|uploads/.*)";
+          + "|POST /v1/datasets/[^/]+/(batches|deletions|undo|find|match|uploads/.*)";
 
   @TempDir static Path folder;
   private static TestCluster cluster;
