@@ -70,4 +70,5 @@ Entries:
 [find-fails-within-its-limit](../find-fails-within-its-limit.md),
 [lost-connection-hangs-a-command](../lost-connection-hangs-a-command.md),
 [suspended-command-does-not-retry](../suspended-command-does-not-retry.md),
-[python-program-aborts-at-its-end](../python-program-aborts-at-its-end.md).
+[python-program-aborts-at-its-end](../python-program-aborts-at-its-end.md),
+[lost-connection-hangs-a-python-load](../lost-connection-hangs-a-python-load.md).

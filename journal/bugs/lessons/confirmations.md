@@ -26,3 +26,4 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [Steady overrides kept a dump out](../overrides-keep-a-dump-out.md)
 - [After a repaired loss, every backup still failed](../no-backup-after-a-repaired-loss.md)
 - [A paused node blocked all backups, or all checkpoints](../paused-node-keeps-a-turn.md)
+- [A dump gives up its undo for a file that comes back](../undo-is-given-up-for-a-file-that-returns.md)

@@ -95,4 +95,6 @@ Entries:
 [background-loop-ends-for-good](../background-loop-ends-for-good.md),
 [blocked-log-hangs-every-job](../blocked-log-hangs-every-job.md),
 [transport-repeats-any-call](../transport-repeats-any-call.md),
-[entry-waits-for-a-heartbeat](../entry-waits-for-a-heartbeat.md).
+[entry-waits-for-a-heartbeat](../entry-waits-for-a-heartbeat.md),
+[late-log-loses-the-last-line](../late-log-loses-the-last-line.md),
+[leader-ends-for-its-voters-disks](../leader-ends-for-its-voters-disks.md).
