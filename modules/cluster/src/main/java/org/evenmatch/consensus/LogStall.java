@@ -4,27 +4,43 @@ import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Notices a Raft log or snapshot whose writes hang while the rest of the disk works. Time is
- * counted in looks, so a pause of the process is no stall.
+ * counted in looks, so a pause of the process is no stall. Nor is a wait for other voters, or a new
+ * leader would give way before its first commit.
  */
 final class LogStall {
-  private final long limit;
-  private long done = -1;
-  private long looks;
+  private final Progress syncing;
+  private final Progress applying;
 
   LogStall(long limit) {
-    this.limit = limit;
+    syncing = new Progress(limit);
+    applying = new Progress(limit);
   }
 
   boolean look(RaftReplica replica) {
+    if (!replica.voting()) {
+      return false;
+    }
     RaftLog log = replica.division().getRaftLog();
     long applied = replica.division().getInfo().getLastAppliedIndex();
-    return replica.voting() && look(Math.min(log.getFlushIndex(), applied), log.getNextIndex() - 1);
+    boolean unsynced = syncing.look(log.getFlushIndex(), log.getNextIndex() - 1);
+    boolean unapplied = applying.look(applied, log.getLastCommittedIndex());
+    return unsynced || unapplied;
   }
 
-  /** Whether entries have waited, and none has been synced and applied, for so many looks. */
-  boolean look(long lastDone, long lastAppended) {
-    looks = lastDone == done && lastDone < lastAppended ? looks + 1 : 0;
-    done = lastDone;
-    return looks >= limit;
+  static final class Progress {
+    private final long limit;
+    private long done = -1;
+    private long looks;
+
+    Progress(long limit) {
+      this.limit = limit;
+    }
+
+    /** Whether entries have waited, and none has been done, for so many looks. */
+    boolean look(long lastDone, long lastDue) {
+      looks = lastDone == done && lastDone < lastDue ? looks + 1 : 0;
+      done = lastDone;
+      return looks >= limit;
+    }
   }
 }

@@ -12,10 +12,19 @@ final class LogStallTest extends LoneFollower {
 
   @Test
   void onlyEntriesThatWaitWithoutProgressAreAStall() {
-    assertThat(Stream.of(1, 1, 1, 1, 1).map(done -> stall.look(done, 1))).containsOnly(false);
-    assertThat(Stream.of(2, 2, 2, 3, 3, 3).map(done -> stall.look(done, 9))).containsOnly(false);
-    assertThat(stall.look(3, 9)).isTrue();
-    assertThat(stall.look(4, 9)).isFalse();
+    LogStall.Progress progress = new LogStall.Progress(3);
+    assertThat(Stream.of(1, 1, 1, 1, 1).map(done -> progress.look(done, 1))).containsOnly(false);
+    assertThat(Stream.of(2, 2, 2, 3, 3, 3).map(done -> progress.look(done, 9))).containsOnly(false);
+    assertThat(progress.look(3, 9)).isTrue();
+    assertThat(progress.look(4, 9)).isFalse();
+  }
+
+  /** It would give way as soon as it is elected, and so would each of its successors. */
+  @Test
+  void aServerWhoseEntriesOnlyWaitForAMajorityDoesNotStall() {
+    Threads.get(send(5, "first"));
+
+    assertThat(Stream.generate(() -> stall.look(follower)).limit(10)).containsOnly(false);
   }
 
   @Test
