@@ -6,7 +6,7 @@
 
 **Cause.** Only files that the recovered log did not know were held.
 
-**Fix.** All files from before a forced start stay until `cluster recover --discard`, whatever makes them garbage (`LostHistories.mayNeed`). Only a user's drop of a job or data set frees its files sooner, so that `drop` still makes room.
+**Fix.** All files from before a forced start stay until `cluster recover --discard`, whatever makes them garbage (`LostHistories.mayNeed`). Only a user's drop frees its files sooner, so that `drop` still makes room.
 
 **Test.** `LostHistoriesTest`.
 

@@ -15,4 +15,4 @@ A note counts only for a state from before its drop, so it spares a data set tha
 
 **Cost.** 256 KiB on each storage node, two calls and a field in format 8. Where that room was never set aside, a drop needs a free block on three nodes.
 
-A note names jobs and data sets only. If a publication was replaced just before its data set was dropped, the recovery brings the earlier one back, and reads of its records fail.
+A note names jobs and data sets only. [Publications](replaced-publication-returns-without-records.md) have an entry of their own.

@@ -343,14 +343,20 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public Set<String> releaseUnneeded(Set<String> others, FileTable files) {
     Set<String> names = new HashSet<>(others);
     Map<String, List<String>> released = new TreeMap<>();
+    Set<String> published = new HashSet<>();
     entries.forEach(
-        (dataset, list) ->
-            released.put(
-                dataset,
-                list.takeUnneeded(pinned(dataset, _ -> true)).stream()
-                    .flatMap(Entry::fileNames)
-                    .distinct()
-                    .toList()));
+        (dataset, list) -> {
+          List<Entry> taken = list.takeUnneeded(pinned(dataset, _ -> true));
+          released.put(dataset, taken.stream().flatMap(Entry::fileNames).distinct().toList());
+          if (!taken.isEmpty() && !contains(dataset)) {
+            // An older log may have an earlier publication, which nobody has dropped.
+            NavigableSet<Long> publications = pinned(dataset, Reference::isPin);
+            taken.stream()
+                .filter(entry -> publications.ceiling(entry.added()) != null)
+                .flatMap(Entry::fileNames)
+                .forEach(published::add);
+          }
+        });
     for (String dataset : List.copyOf(renamings.all().keySet())) {
       List<String> tables =
           renamings.takeUnneeded(dataset, pinned(dataset, _ -> true), batches(dataset));
@@ -372,7 +378,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
                   .held()
                   .hold(dataset, unused.flatMap(name -> files.find(name).stream()).toList());
             } else {
-              files.holdDropped(unused.toList());
+              files.holdDropped(dataset, unused.toList(), published);
             }
           });
       names.forEach(files::discard);

@@ -54,21 +54,21 @@ public final class FileRetention {
     holdsDropped = on;
   }
 
-  /** Holds the files of a dropped run or data set. */
-  void holdDropped(List<FileRef> files) {
+  /** Holds the files of a dropped data set. The published ones do not count as dropped yet. */
+  void holdDropped(String dataset, List<FileRef> files, Set<String> published) {
     if (holdsDropped && !files.isEmpty()) {
       startHolding();
-      held().hold(HeldFiles.DROPPED, files);
+      held().hold(files, file -> published.contains(file.name()) ? dataset : HeldFiles.DROPPED);
     }
   }
 
-  /** The same, and notes the run's drop. */
+  /** Holds the files of a dropped run, and notes its drop. */
   void holdDropped(String run, List<FileRef> files) {
     if (holdsDropped && !files.isEmpty()) {
       startHolding();
       held().noteDrop(run, null, false);
+      held().hold(HeldFiles.DROPPED, files);
     }
-    holdDropped(files);
   }
 
   /** Notes a data set's drop, which is about to take this position. */

@@ -221,8 +221,9 @@ public final class FileTable {
   }
 
   /** Keeps these files on the disks until a checkpoint knows of their drop. */
-  void holdDropped(List<String> names) {
-    retention.holdDropped(names.stream().flatMap(name -> find(name).stream()).toList());
+  void holdDropped(String dataset, List<String> names, Set<String> published) {
+    retention.holdDropped(
+        dataset, names.stream().flatMap(name -> find(name).stream()).toList(), published);
   }
 
   /** Makes one file of a closed owner garbage, as soon as nothing else keeps it. */

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,16 +75,26 @@ public final class HeldFiles {
 
   /** Holds files of a data set, or of the reference with this {@link Reference#pin pin}. */
   public void hold(String dataset, List<FileRef> files) {
-    if (!files.isEmpty()) {
-      waiting.add(
-          new Release(
-              ++releases,
-              dataset,
-              files.stream().map(FileRef::name).sorted().toList(),
-              files.stream().mapToLong(file -> Math.max(file.size(), LEAST_BYTES)).sum()));
-      if (names != null) {
-        names.addAll(waiting.getLast().names());
-      }
+    hold(files, _ -> dataset);
+  }
+
+  /** Holds files in one release, each for its own holder. */
+  void hold(List<FileRef> files, Function<FileRef, String> holder) {
+    releases += files.isEmpty() ? 0 : 1;
+    files.stream()
+        .collect(Collectors.groupingBy(holder, TreeMap::new, Collectors.toList()))
+        .forEach(this::add);
+  }
+
+  private void add(String holder, List<FileRef> files) {
+    waiting.add(
+        new Release(
+            releases,
+            holder,
+            files.stream().map(FileRef::name).sorted().toList(),
+            files.stream().mapToLong(file -> Math.max(file.size(), LEAST_BYTES)).sum()));
+    if (names != null) {
+      names.addAll(waiting.getLast().names());
     }
   }
 
@@ -132,7 +144,7 @@ public final class HeldFiles {
     freedEarly = Math.max(freedEarly, release);
   }
 
-  void markDropped(String dataset) {
+  public void markDropped(String dataset) {
     waiting.replaceAll(
         each ->
             each.dataset().equals(dataset)

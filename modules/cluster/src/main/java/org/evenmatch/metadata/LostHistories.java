@@ -117,7 +117,8 @@ public final class LostHistories {
     }
   }
 
-  private void giveUp(Stream<String> names) {
+  /** Notes that a user has dropped what these files belong to. */
+  public void giveUp(Stream<String> names) {
     names.map(FileNames::owner).filter(this::isOlder).forEach(dropped::add);
   }
 

@@ -21,4 +21,8 @@ public record Reference(
   public static String pin(String name) {
     return PREFIX + name;
   }
+
+  static boolean isPin(String id) {
+    return id.startsWith(PREFIX);
+  }
 }

@@ -43,9 +43,10 @@ public record DropDatasetOnce(String dataset, String key, @Nullable String keptB
     state.datasets().drop(dataset, lastBatch);
     KeepOldIds.forgetUnneeded(state, dataset);
     if (!keepsOverrides) {
+      // No publication is left, which could need those or, in an older log, earlier batches.
       state.datasets().dropOverrides(dataset);
+      state.files().retention().markDropped(dataset);
     }
-    state.files().retention().markDropped(dataset);
     state.datasets().releaseUnneeded(state.files());
     state.keepRecovery();
   }

@@ -1,9 +1,12 @@
 package org.evenmatch.metadata.reference;
 
+import java.util.List;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.FileTable;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.RequestKind;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +87,23 @@ public record SwapOnce(
     if (run != null) {
       var _ = state.runs().listed(run);
     }
+    FileTable files = state.files();
+    List<String> dropped =
+        releases == null
+            ? List.of()
+            : files.withListed(
+                references.removals().stream()
+                    .flatMap(name -> files.referredToBy(Reference.pin(name)).stream())
+                    .toList());
     if (!references.apply(state)) {
       return false;
     }
+    state.members().lostHistories().giveUp(dropped.stream());
     DatasetTable datasets = state.datasets();
     datasets.advance(scope, null, datasets.sequence(), false);
     if (releases != null && !datasets.contains(releases)) {
       datasets.dropOverrides(releases);
+      files.held().markDropped(releases);
     }
     return true;
   }
