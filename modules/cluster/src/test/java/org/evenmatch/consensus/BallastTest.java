@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.apache.commons.io.FileUtils;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.metadata.Mark;
@@ -46,6 +47,24 @@ class BallastTest {
     others = 0;
     ballast.step();
     assertThat(free()).isEqualTo(atRest);
+  }
+
+  @Test
+  @KnownIssue(value = "a restarted voter waits on a disk that is kept full", failsAt = "its room")
+  void anotherProgramCannotTakeTheRoomOfANewLog() throws IOException {
+    Path log = Files.createDirectories(root.resolve("log/sm"));
+    Files.write(log.resolve("snapshot.1_1"), new byte[SNAPSHOT]);
+    Ballast ballast = new Ballast(root, this::free);
+    ballast.step();
+    others += free();
+    ballast.step();
+    others += free();
+
+    ballast.makeRoom();
+    others += free();
+
+    long kept = FileUtils.sizeOfDirectory(root.toFile()) - SNAPSHOT;
+    assertThat(kept).as("its room").isGreaterThanOrEqualTo(RatisSettings.SEGMENT_BYTES + SNAPSHOT);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
@@ -155,6 +156,20 @@ final class RecoveryQuorumTest {
         .extracting(voter -> voter.name() + " at " + voter.address())
         .containsExactly(
             "new-a at new-a", "new-b at new-b", "new-c at new-c", "new-d at new-d", "e at e");
+  }
+
+  /** Its log lists files that the backups of the other nodes lack. */
+  @Test
+  @KnownIssue(value = "a restore does not notice one newer folder", failsAt = "starts from it")
+  void aRestoreDoesNotStartFromTheOneFolderThatWasNotPutBack() {
+    List<RaftNodeReport> reports = new ArrayList<>();
+    Stream.of("a", "b", "c", "d").forEach(name -> reports.add(holding(name, name)));
+    reports.add(report("e", "e", 1, List.of(log("e", 1000 * COMMITTED, FIVE, Health.WHOLE))));
+    RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
+
+    assertThat(quorum.safe(reports, _ -> false) && quorum.best().index() > COMMITTED)
+        .as("starts from it")
+        .isFalse();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotChanges;
@@ -171,6 +172,14 @@ class ParentsTest extends NightsFixture {
     // A full job takes 16 kB here, and the manifest and counts of each later one up to 5 kB.
     int[] mostFiles = keepSevenJobsForAYear(2, 7 * 6000);
     assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "each job's manifest and counts outweigh a tiny result",
+      failsAt = "bytes of the kept jobs")
+  void sevenJobsOfATinyDataSetTakeThreeFullOnesAtMost() throws IOException {
+    keepSevenJobsForAYear(2, 0);
   }
 
   @Test
