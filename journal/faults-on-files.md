@@ -30,3 +30,4 @@ All ran on three busy cores, so the times say little.
 | 1, before the fixes | all, 21 episodes | It showed [the bugs of snapshots](bugs/failed-snapshot-keeps-voters-out.md) and [one at the start](bugs/two-slips-at-a-nodes-start.md). It was broken off before its check. |
 | 2 | log and snapshot, 12 episodes | No violation in 147 jobs. Behind a leader's stuck log or snapshot, a new job took 23 and 25 s. |
 | 3 | scratch and uploads, 12 episodes | Every fault landed, and no violation in 124 jobs. With the scratch files of two nodes stuck, a new job once took 100 s of the 120 allowed. |
+| 41 | store, checkpoint and state, 18 episodes | No violation in 166 jobs. 33 of 36 faults landed, and a new job took at most 15 s. |
