@@ -2,7 +2,8 @@
 
 **Found by** the author of [the notes of drops](job-dropped-on-full-disks-returns.md), which left it.
 
-**How it showed.** Disks refused the checkpoint. A new publication replaced the first, and the data set was dropped. A forced recovery from an older log brought the first publication back, and its records were gone.
+**How it showed.** In the test: a new publication replaced the first, the data set was dropped, and the first one's records could go before a checkpoint. An older log still lists that publication.
+Two tries on real nodes did not show it, as the first records stayed on the disks.
 
 **Cause.** All batches of a dropped data set could go before the checkpoint, also those that only an older log's publication reads.
 
