@@ -62,26 +62,27 @@ public final class FileRetention {
 
   /** Holds the files that only a backup has kept. */
   void holdAfterBackup(List<FileRef> files) {
-    if (format >= HOLDS_AFTER_BACKUP) {
-      holdDropped(files);
-    }
-  }
-
-  /** Holds the files of a dropped run or data set. */
-  void holdDropped(List<FileRef> files) {
-    if (format >= HOLDS_DROPPED && !files.isEmpty()) {
+    if (format >= HOLDS_AFTER_BACKUP && !files.isEmpty()) {
       startHolding();
       held().hold(HeldFiles.DROPPED, files);
     }
   }
 
-  /** The same, and notes the run's drop. */
+  /** Holds the files of a dropped data set. The published ones do not count as dropped yet. */
+  void holdDropped(String dataset, List<FileRef> files, Set<String> published) {
+    if (format >= HOLDS_DROPPED && !files.isEmpty()) {
+      startHolding();
+      held().hold(files, file -> published.contains(file.name()) ? dataset : HeldFiles.DROPPED);
+    }
+  }
+
+  /** Holds the files of a dropped run, and notes its drop. */
   void holdDropped(String run, List<FileRef> files) {
     if (format >= HOLDS_DROPPED && !files.isEmpty()) {
       startHolding();
       held().noteDrop(run, null, false);
+      held().hold(HeldFiles.DROPPED, files);
     }
-    holdDropped(files);
   }
 
   /** Notes a data set's drop, which is about to take this position. */
