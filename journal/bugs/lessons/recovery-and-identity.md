@@ -72,4 +72,5 @@ Entries:
 [compaction-deletes-what-a-lost-history-lists](../compaction-deletes-what-a-lost-history-lists.md),
 [old-folders-copy-acts-on-its-original](../old-folders-copy-acts-on-its-original.md),
 [restarts-share-a-ballot](../restarts-share-a-ballot.md),
-[restart-without-a-zone-adds-one](../restart-without-a-zone-adds-one.md).
+[restart-without-a-zone-adds-one](../restart-without-a-zone-adds-one.md),
+[dropped-publications-stay-after-a-recovery](../dropped-publications-stay-after-a-recovery.md).

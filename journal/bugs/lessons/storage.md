@@ -58,4 +58,7 @@ Entries:
 [uneven-zones-confirm-within-one](../uneven-zones-confirm-within-one.md),
 [failed-snapshot-keeps-voters-out](../failed-snapshot-keeps-voters-out.md),
 [stuck-log-stops-the-cluster](../stuck-log-stops-the-cluster.md),
-[two-slips-at-a-nodes-start](../two-slips-at-a-nodes-start.md).
+[two-slips-at-a-nodes-start](../two-slips-at-a-nodes-start.md),
+[replaced-publication-returns-without-records](../replaced-publication-returns-without-records.md),
+[four-open-limits-of-disks](../four-open-limits-of-disks.md),
+[new-leader-inherits-a-stall](../new-leader-inherits-a-stall.md).

@@ -309,7 +309,8 @@ class SmallLoadsTest extends DatasetsFixture {
     try (var _ = budget.reserve(MemoryUse.LOOK_UP)) {
       for (Executable request : List.of(load, load, load, load, lookUp)) {
         Thread thread = Thread.ofPlatform().start(() -> assertDoesNotThrow(request));
-        eventually(() -> LockSupport.getBlocker(thread) != null);
+        eventually(
+            () -> String.valueOf(LockSupport.getBlocker(thread)).matches(".*(Latch|Semaphore).*"));
         threads.add(thread);
       }
     }
