@@ -2,6 +2,7 @@ package org.evenmatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Adoption;
@@ -59,6 +61,18 @@ class ZonesTest {
     fixture.atReserve.addAll(OTHERS);
     assertThatThrownBy(() -> fixture.save("n0", bytes(9)))
         .hasMessageContaining("a copy outside zone");
+  }
+
+  @Test
+  @KnownIssue(value = "an export's files need two zones, as a load's do", failsAt = "the export")
+  void anExportGoesOnInTheOneZoneThatIsLeft() {
+    fixture.cluster.submit(new DrainMember("e2", true));
+    OTHERS.forEach(fixture::kill);
+    fixture.open("records-1");
+
+    assertThat(catchThrowable(() -> fixture.store("n0").sink("records-1").save(bytes(9), 9)))
+        .as("the export")
+        .isNull();
   }
 
   @Test
