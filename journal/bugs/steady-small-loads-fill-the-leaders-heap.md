@@ -23,6 +23,6 @@ The rounds of this small data set also read every batch for their entities. Larg
 **Disks.** The five folders grew from 62 to 276 MB. Stored files were 64 MB of that, and all went within 10 s of dropping the data. The rest was Raft logs and copies of the metadata.
 The room that a node reserves for snapshots and checkpoints stays at the size that its largest metadata needed.
 
-**Tests.** `LoadPaceTest` and `ArchiverTest`.
+**Tests.** `LoadPaceTest` and `ArchiverTest`. `LoadPaceTest.aLeaderGetsRoomAgainAtThePace` shows an open part: with rounds of a minute, the four publications that stay keep a small leader crowded.
 
 **Cost.** A crowded leader takes only 64 small loads a second, even if it could have kept up with more.

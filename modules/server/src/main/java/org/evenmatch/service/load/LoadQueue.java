@@ -162,8 +162,7 @@ final class LoadQueue {
     synchronized (this) {
       // A source that waits for a turn leaves room for the others.
       int share = turns.holdUp(load.change(), ticket.began) ? 2 : 1;
-      Duration waited = queue.isEmpty() ? Duration.ZERO : Threads.since(queue.getFirst().askedAt);
-      return queue.size() >= mostQueued(waited) / share
+      return queue.size() >= mostQueued(queue, turns, System.nanoTime()) / share
               || queuedBytes > mostBytes / share
               || !pace.admits(System.nanoTime())
           ? CompletableFuture.completedFuture(Outcome.BUSY)
@@ -171,8 +170,17 @@ final class LoadQueue {
     }
   }
 
-  private static int mostQueued(Duration waited) {
-    return waited.compareTo(LATE) > 0 ? GROUP_LOADS : QUEUED_LOADS;
+  /** Loads that wait for a turn do not show that the leader is behind. */
+  static int mostQueued(List<Ticket> queue, ChangeTurns turns, long nanoTime) {
+    for (Ticket ticket : queue) {
+      if (nanoTime - ticket.askedAt <= LATE.toNanos()) {
+        break;
+      }
+      if (!turns.holdUp(ticket.load.change(), ticket.began)) {
+        return GROUP_LOADS;
+      }
+    }
+    return QUEUED_LOADS;
   }
 
   private synchronized CompletableFuture<Outcome> confirm(Confirmation asked) {
