@@ -57,4 +57,5 @@ Entries:
 [new-library-gets-no-credential](../new-library-gets-no-credential.md),
 [early-credential-takes-another-data-set](../early-credential-takes-another-data-set.md),
 [look-ups-wait-behind-small-loads](../look-ups-wait-behind-small-loads.md),
-[loads-wait-without-a-limit](../loads-wait-without-a-limit.md).
+[loads-wait-without-a-limit](../loads-wait-without-a-limit.md),
+[a-held-source-takes-the-others-room](../a-held-source-takes-the-others-room.md).
